@@ -5,7 +5,7 @@ numbers, and the wrong guesses. Entries are history: their figures are from the 
 their time: [names.md](names.md#old-and-new-names) has the old names and the new. What is true now is in [docs/](../docs), and the runs behind it are in [results/](../results/README.md).
 
 To start with, read [the barrier](barrier-and-termination.md), [the replication engine](replication-engine.md),
-[restart safety](restart-safety.md) and [where the time goes](where-the-time-goes.md). [bugs/](bugs/README.md) has each bug of the last round, and
+[restart safety](restart-safety.md) and [where the time goes](where-the-time-goes.md). [bugs/](bugs/README.md) has each bug of the review and since, and
 [bugs.md](bugs.md) the earlier ones: symptom, cause and fix.
 
 ## Collection

@@ -1,8 +1,9 @@
-# The bugs of the last round
+# The bugs of the review, and since
 
 One file for each: how it showed, what caused it, how it was fixed, which test shows it, who found it, and what the fix cost.
 Those that are open are in the [README's known issues](../../README.md#known-issues) too. [bugs.md](../bugs.md) has the earlier ones, and
 [results/known-bugs.md](../../results/known-bugs.md) the reruns on real processes. `KnownIssuesTest` checks that all of these agree.
+Where an entry says that its cost was not measured, that is of the fix alone. [performance.md](../../docs/performance.md) has that of the fixes up to `35bb17c1` together, with no faults.
 
 ## Found by review: lost data and wrong answers, in plain use or by the manual
 
@@ -143,7 +144,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-kept-5](tester-kept-5.md) | indexes that were built one by one could make an entry too large to remove | fixed |
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
-| [tester-manual-3](tester-manual-3.md) | Nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
+| [tester-manual-3](tester-manual-3.md) | nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
 | [tester-nodes-2](tester-nodes-2.md) | a leader whose disk was slower than its load never handed over | fixed |
 | [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
@@ -204,7 +205,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
-| [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
+| [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |

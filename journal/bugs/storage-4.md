@@ -14,4 +14,4 @@ to set its copy aside. The simulator then showed a member that waited for ever f
 
 **Tests.** `ScrubbingTest`, `KeepingCopiesTest`, `FileDiskTest`, the simulator's `unseen-damage`, and the planted bug `no-scrubbing`. The script exited with 1 on the old code. It exited with 0 three times.
 
-**Cost.** Each node reads about 3 MB/s, and checks 256 KB on its loop every 80 ms. Not measured. Damage can still go unseen for about six minutes for each GB on the disk.
+**Cost.** Each node reads about 3 MB/s, and checks 256 KB on its loop every 80 ms. With the other fixes, CPU for a replan is within 2% of what it was ([the runs](../../results/fixed-rate.csv)). Damage can still go unseen for about six minutes for each GB on the disk.

@@ -11,7 +11,7 @@ counts as one lost disk. `recover --gone` said "Nothing confirmed can be lost", 
 
 **Fix.** A named record follows each segment's first sync with its number. If start-up finds no segment as new, every copy on the node
 counts as not whole until it has rejoined, like one that is being refilled. It is still used, since it may be the best that is left. Nothing
-waits for the record, so a crash within moments of a new segment, and then the loss of just that file, still goes unseen.
+waits for the record, so a crash within moments of a new segment, and then the loss of just that file, went unseen until [tester-raft-4](tester-raft-4.md).
 
 **Tests.** `RefilledDiskTest.norDoesOneThatHasLostTheNewestPartOfItsLog`. `StorageTest.diskUseIsBoundedAndSparesAreShed` now counts the
 record's two files. The record's writes shift every simulated run. On the commit where this fix was first tried, `OverloadTest.soDoPlanners` then

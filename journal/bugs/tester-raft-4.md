@@ -28,6 +28,7 @@ Cheaper ways were weighed:
 The simulated disk let a failed write spoil blocks that had been written and synced again since, if it was the longer of the two. It no longer does.
 The tester's script exited with 1 on the old code, and with 0 on the new.
 
-**Cost.** Speed: the log's bytes are written twice, and a write waits for the slower of two syncs. Not measured; the published benchmarks are from before this. A thread, and up to 4 MB of disk.
+**Cost.** Speed: the log's bytes are written twice, and a write waits for the slower of two syncs. With the other fixes up to `35bb17c1`, at 100,000 replans a second, a replan
+writes 40% more to the disk, and p99 is 8.1 to 10.9 ms against 6.3 to 7.4 ([the runs](../../results/fixed-rate.csv)). The other benchmarks are from before this. A thread, and up to 4 MB of disk.
 Availability: such a node, or one that is started after a file of the record was deleted, is a lost disk where it passed for an old one. So with a power cut it takes an operator's word.
 A copy of a running node's directory may look like that too. Format: the files `record-end-0` and `-1`, and a byte more in the record `head`. A directory without them is read as before.

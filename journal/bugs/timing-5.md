@@ -12,4 +12,4 @@
 
 **Tests.** `CollectionInATurnTest` and `GcCountersTest`. Time stands still within a simulated turn, so 400 seeds were also run on a build whose budget ran out at random. None failed. In the tester's script, on four shared cores, the reads that waited behind over 5 ms of the loop's work fell from 58 to 2 and 10, so one run passed and one **still failed**. With a core for the probe and one for the leader's loop there were none, in one run. No turn had over 3.0 ms of collection.
 
-**Cost.** A node that leads many shards gives them less collection in a turn, and takes more turns. That was not measured. Figures for the longest slice are no longer comparable with earlier ones.
+**Cost.** A node that leads many shards gives them less collection in a turn, and takes more turns. That was not measured alone. At 100,000 replans a second, cycles take 2.2 to 2.3 s, as before ([the runs](../../results/fixed-rate.csv)). Figures for the longest slice are no longer comparable with earlier ones.
