@@ -13,6 +13,7 @@ this would stop every restart after a power cut, which must need no operator. No
 
 - A witness is up to a heartbeat and a second behind, so a step back that is shorter than that is not seen.
 - A group that recovers before it hears from a witness serves the past until it does: for a heartbeat, or for as long as the directory is down.
+- A lineage has only the last three recoveries. A returning copy that is older than all three, and shorter than the log, is taken for a member that had fallen behind, and replaced ([tester-tools-6](tester-tools-6.md)).
 - A program that was left running [is a witness too](running-program-snapshot.md), for itself alone: its word stops no group, since it may lie. No group serves it that lacks what it saw there.
   Another shard may, until the next renewal or call that shows it up, in these cases:
   - Every group that could tell is out of its reach for over 2 s. To wait longer would let one group that stays down stop all the others (R7).
