@@ -200,7 +200,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
+| [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
+| [left-behind](left-behind.md) | a program that has gone can keep others from issuing tickets for a day | **open** |
 | [left-out-forgotten](left-out-forgotten.md) | a new coordinator ran cycles beside a left-out copy whose node was silent | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |

@@ -15,5 +15,5 @@ over, says why, and is replaced after `grace`. That lasts until the queue is qui
 **Tests.** In `StuckDisksTest`: a leader whose disk hangs or is very slow, each queue of a follower, and replacement. All fail without the fix. Syncs of up to 2 s,
 and a pause, must be no trouble. `TightDisksTest` hangs queues at random. On real processes the shard went on, and `status --check` named the node.
 
-**Cost.** Writes can wait for about 5 s before the leader hands over. A node whose log is 10 s behind for all of `grace` is replaced. Each read, and each write outside
+**Cost.** Writes could wait for about 5 s before the leader handed over, until [tester-nodes-2](tester-nodes-2.md) was fixed. `andNoWriteWaitsForThatLongerThanForAnElection` now holds them to one. A node whose log is 10 s behind for all of `grace` is replaced. Each read, and each write outside
 the log, makes one more small object. Speed was not measured.

@@ -268,7 +268,7 @@ public final class Scope implements AutoCloseable {
      * <p>An interrupt waits up to a second for a take that has left already. If that brings a message, it is returned, and
      * the thread stays interrupted. One that arrives later, or for a receive that was cancelled or whose scope has closed, is
      * kept for this program's next receive. It soon goes back to the head of the channel, so that it does not die with
-     * the program. Another program may then take it.
+     * the program. Another program may then take it, which is the known issue put-back-order.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
         return receive(channel, timeout, CompletableFuture::completedFuture);
