@@ -19,6 +19,10 @@ this would stop every restart after a power cut, which must need no operator. No
   - Every group that could tell is out of its reach for over 2 s. To wait longer would let one group that stays down stop all the others (R7).
   - The shard was founded after the snapshots, in both pasts, so it has had no restart to show.
   - The groups that could tell have each had three more full restarts before they hear from it, which is all that a lineage remembers.
+  - Only the directory could tell, and it has been [forced on with a loss](tester-witness-1.md), which excuses what it lacks.
+- Such a program is [refused for ever, and not expired](tester-witness-2.md), in these cases. It must be restarted.
+  - It saw a forced recovery that was undone, and its lease is "never".
+  - Its map is of the undone time, and leads to no leader: it lists no node that is a member, or it has never had the leader's address.
 
 **Tests.** `SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo` is expected to fail.
 

@@ -10,6 +10,8 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.OlderEpochMessage;
 import io.driftwood.wire.message.RestartedMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,11 +43,11 @@ final class ProgramWitnesses {
     /** Whether the group's leader must drop the frame. The program sends it again until it is answered or expired. */
     boolean turnAway(@Nullable Group leader, int program, @Nullable Milestone seen, Link from) {
         if (leader == null || seen == null) return false;
-        LogPosition committed = leader.committed();
-        if (lacks(committed, seen)) {
-            expireOnceConfirmed(leader, program, seen, from);
+        if (lacks(leader, seen)) {
+            tellOnceConfirmed(leader, program, seen, from);
             return true;
         }
+        LogPosition committed = leader.committed();
         Milestone reached = new Milestone(committed.epoch(), committed.past(), committed.index());
         if (leader.id() == Refs.DIRECTORY) {
             if (reached.isAfter(seen)) from.send(new CommittedMessage(reached).frame(out, leader.id()));
@@ -57,29 +59,37 @@ final class ProgramWitnesses {
         return true;
     }
 
-    private static boolean lacks(LogPosition committed, Milestone seen) {
+    private static boolean lacks(Group leader, Milestone seen) {
+        LogPosition committed = leader.committed();
+        // A loss in the directory expires only those that joined in what was lost. One in a shard evicts all (H5).
+        if (leader.id() == Refs.DIRECTORY && committed.hasGivenUp(seen.epoch(), seen.index())) return false;
         return committed.lacks(seen.epoch(), seen.past(), seen.index());
     }
 
-    private void expireOnceConfirmed(Group leader, int program, Milestone seen, Link from) {
-        // The members that a forced recovery left out can confirm each other, and are no judge of the later epoch.
-        if (seen.epoch() != leader.epoch() || loop.nanoTime() - nextConfirmNs < 0) return;
+    private void tellOnceConfirmed(Group leader, int program, Milestone seen, Link from) {
+        if (loop.nanoTime() - nextConfirmNs < 0) return;
         nextConfirmNs = loop.nanoTime() + CONFIRM_EVERY_NS;
         // A deposed leader lacks what its successor has told the program, and that must expire nobody.
         leader.confirm(() -> {
-            if (lacks(leader.committed(), seen)) expire(leader.id(), program, seen, from);
+            if (lacks(leader, seen)) tell(leader, program, seen, from);
         });
     }
 
-    private void expire(int group, int program, Milestone seen, Link to) {
-        to.send(new ExpiredMessage(program).frame(out, group));
+    private void tell(Group leader, int program, Milestone seen, Link to) {
+        // The members that a forced recovery left out can confirm each other, and are no judge of the later epoch.
+        boolean mayBeLeftOut = seen.epoch() > leader.epoch();
+        MessageBody news = mayBeLeftOut ? new OlderEpochMessage() : new ExpiredMessage(program);
+        to.send(news.frame(out, leader.id()));
         if (loop.nanoTime() - nextWarningNs < 0) return;
         nextWarningNs = loop.nanoTime() + WARN_EVERY_NS;
         LOG.warn(
-                "Program {} says that it saw {} commit an entry {} which it does not have, and is told that it has expired."
-                        + " If that is true, its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
+                "Program {} says that it saw {} commit an entry {} of epoch {}, which it does not have, and {}. If that is true,"
+                        + " {}its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
                 program,
-                StatusFormat.group(group),
-                seen.index());
+                StatusFormat.group(leader.id()),
+                seen.index(),
+                seen.epoch(),
+                mayBeLeftOut ? "is not served" : "is told that it has expired",
+                mayBeLeftOut ? "either a forced recovery has gone on without these members, or " : "");
     }
 }

@@ -14,10 +14,12 @@ import io.driftwood.client.ExpiredException;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.NetworkProfile;
@@ -26,13 +28,16 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Refs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** F7. A program is left running while every node goes back to a snapshot. */
@@ -192,6 +197,114 @@ class ProgramAsWitnessTest {
         assertTrue(world.nowNs() - began < 50 * MS);
     }
 
+    /** The recovery can't know that the two disks are old, so it claims to lose nothing, and evicts nobody. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void aForcedRecoveryFromSnapshotsDoesNotHideWhatWasUndone(int laterWrites) {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        List<SimulatedDisk> snapshots = snapshots();
+        await(old.setLong(counter, 0, 1));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        putBack(snapshots);
+        forceOnWithout(cluster.machines().getLast());
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        for (int i = 0; i < laterWrites; i++)
+            await(other.allocate(SHARD, Draft.of().longs(7)));
+        keepFromTheDirectory();
+        heal.run();
+        assertExpired(old.getLong(counter, 0));
+    }
+
+    @Test
+    void norDoesOneOfTheDirectory() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        // It takes the old program's id, so the directory has that among the living.
+        connect(net.addHost("new", Link.Role.PROGRAM));
+        forceOnWithout(cluster.machines().getLast());
+        heal.run();
+        assertExpired(old.getRoot("any"));
+    }
+
+    /** The program sleeps through more recoveries than a lineage remembers, or through none. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "2, 0", "2, 4"})
+    void aForcedRecoveryThatLosesNothingExpiresNobody(int gone, int laterCuts) {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        cutThePower(cluster.machines());
+        await(old.setLong(counter, 0, 1));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        Machine lost = cluster.machines().get(gone);
+        forceOnWithout(lost);
+        for (int cut = 0; cut < laterCuts; cut++) cutThePower(allBut(lost));
+        heal.run();
+        world.runFor(5 * SECOND);
+        assertEquals(1, await(old.getLong(counter, 0)));
+    }
+
+    /** The leaders may be on the node that the program's map no longer lists. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+    void oneThatSawAForcedRecoveryWhichWasUndoneExpiresAfterItsLease(int gone, boolean reachesDirectory) {
+        AsyncScope old = connect(host, Duration.ofSeconds(30));
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        List<SimulatedDisk> snapshots = snapshots();
+        forceOnWithout(cluster.machines().get(gone));
+        await(old.setLong(counter, 0, 1));
+        world.runFor(SECOND);
+
+        if (!reachesDirectory) keepFromTheDirectory();
+        restartOn(snapshots);
+        if (reachesDirectory) world.runFor(5 * SECOND);
+        assertInstanceOf(RefusedException.class, failureOf(old.getLong(counter, 0)));
+        assertExpired(old.getLong(counter, 0));
+    }
+
+    /** The shard is in the epoch that the program expects, since it has never met it. */
+    @Test
+    void aRollCallIsNotGivenUpWhileAGroupSaysThatItIsInAnOlderEpoch() {
+        AsyncScope old = connect(host);
+        List<SimulatedDisk> snapshots = snapshots();
+        Runnable mend = net.drop(frame -> frame.from() == host && frame.group() == 2);
+        forceOnWithout(cluster.machines().getLast());
+        AsyncScope writer = connect(net.addHost("writer", Link.Role.PROGRAM));
+        await(writer.setRoot("lost", await(writer.allocate(SHARD, Draft.of().longs(1)))));
+        Ref lost = requireNonNull(await(old.getRoot("lost")));
+
+        restartOn(snapshots);
+        mend.run();
+        assertInstanceOf(RefusedException.class, failureOf(old.getLong(lost, 0)));
+    }
+
+    private void forceOnWithout(Machine gone) {
+        int node = requireNonNull(cluster.map().nodeAt(gone.host().address())).id();
+        gone.crash(true);
+        List<Machine> rest = allBut(gone);
+        cutThePower(rest);
+        var operator = new SimulatedOperator(cluster, net, random.split());
+        for (int order = 0; order < 3; order++) {
+            Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
+            operator.ask(
+                    coordinator == null ? rest.getFirst() : coordinator,
+                    AdminCommand.RECOVER,
+                    "gone " + node + " force");
+            world.runFor(4 * SECOND);
+        }
+        assertEquals(1, requireNonNull(cluster.map().shard(2)).epoch());
+        assertEquals(0, cluster.map().lost().lastEvicted());
+    }
+
+    private List<Machine> allBut(Machine one) {
+        return cluster.machines().stream().filter(machine -> machine != one).toList();
+    }
+
     private void cutThePower(List<Machine> machines) {
         for (Machine machine : machines) machine.crash(true);
         machines.forEach(Machine::start);
@@ -213,24 +326,35 @@ class ProgramAsWitnessTest {
         return cluster.machines().stream().map(machine -> machine.disk().copy()).toList();
     }
 
-    private void restartOn(List<SimulatedDisk> disks) {
+    private void putBack(List<SimulatedDisk> disks) {
         for (Machine machine : cluster.machines()) machine.crash(false);
         for (int i = 0; i < disks.size(); i++) cluster.machines().get(i).replaceDisk(disks.get(i));
         shadows.forgetAll();
+    }
+
+    private void restartOn(List<SimulatedDisk> disks) {
+        putBack(disks);
         cluster.machines().forEach(Machine::start);
         world.runFor(5 * SECOND);
     }
 
     private void assertExpired(CompletableFuture<?> call) {
-        assertInstanceOf(
-                ExpiredException.class, await(call.handle((answer, thrown) -> thrown != null ? thrown : answer)));
+        assertInstanceOf(ExpiredException.class, failureOf(call));
+    }
+
+    /** Or else its answer. */
+    private Object failureOf(CompletableFuture<?> call) {
+        return await(call.handle((answer, thrown) -> thrown != null ? thrown : answer));
     }
 
     private AsyncScope connect(SimulatedHost on) {
+        return connect(on, Duration.ofHours(1));
+    }
+
+    private AsyncScope connect(SimulatedHost on, Duration lease) {
         assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
         SimulatedProcess process = on.start(random.split());
-        Options options =
-                Options.seeds(cluster.seeds()).lease(Duration.ofHours(1)).deadline(Duration.ofSeconds(20));
+        Options options = Options.seeds(cluster.seeds()).lease(lease).deadline(Duration.ofSeconds(20));
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         return await(embedded.connected()).scope().async();

@@ -21,6 +21,9 @@ public final class Routes {
         long term;
         int refusals;
 
+        /** The leader that the latest redirect named, if that was from an older term. Or 0. */
+        int olderLeader;
+
         /** Found on first use: a program asks for it at every turn and tick of every session. */
         @Nullable
         Link toLeader;
@@ -122,13 +125,25 @@ public final class Routes {
     /** Takes a redirect, unless it is from an older term. Returns whether the guess changed. */
     public boolean redirect(int group, long term, int leader) {
         Route route = route(group);
-        if (route == null || term < route.term) return false;
+        if (route == null) return false;
+        route.olderLeader = term < route.term ? leader : 0;
+        if (term < route.term) return false;
         if (leader == 0) route.refusals++;
         if (!addresses.containsKey(leader)) return false;
         boolean changed = route.leader != leader;
         route.term = term;
         route.guess(leader);
         return changed;
+    }
+
+    /**
+     * F7: a leader of an older term that some member still follows, if the map does not list it in the group. When the cluster has
+     * gone back in time, that is the only one, and no later map will come to say so.
+     */
+    public @Nullable Link toUnlistedLeader(int group) {
+        Route route = route(group);
+        if (route == null || Arrays.stream(route.nodes).anyMatch(node -> node == route.olderLeader)) return null;
+        return toNode(route.olderLeader);
     }
 
     /** The guess was silent, or knew no leader: try the next member. */

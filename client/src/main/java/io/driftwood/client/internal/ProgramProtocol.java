@@ -281,6 +281,8 @@ public final class ProgramProtocol implements Actor {
             expired(ExpiredMessage.read(frame));
         } else if (type == MessageType.COMMITTED) {
             encoder.seen.saw(group, CommittedMessage.read(frame).milestone());
+        } else if (type == MessageType.OLDER_EPOCH) {
+            if (lease.isShorterThan(sessions.olderEpochs.heardFrom(group))) expired(new ExpiredMessage(id()));
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {

@@ -1,10 +1,12 @@
 package io.driftwood.raft.log;
 
 import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Fork;
 import io.driftwood.raft.config.Lineage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** A place in the log, such as the one that a checkpoint stands for, and the configuration in force there. */
 public record LogPosition(long index, int term, Configuration configuration) {
@@ -46,12 +48,27 @@ public record LogPosition(long index, int term, Configuration configuration) {
         return configuration.lineage().markAt(index);
     }
 
-    /** F7: whether a log that is committed up to here is sure to lack that place. A later epoch has an operator's leave to. */
+    /** F7: whether a log that is committed up to here is sure to lack that place. */
     public boolean lacks(int itsEpoch, int itsPast, long itsIndex) {
-        if (itsEpoch != epoch()) return itsEpoch > epoch();
         if (itsIndex == START.index) return false;
+        if (itsEpoch > epoch() || forkWithout(itsEpoch, itsIndex) != null) return true;
         Lineage lineage = configuration.lineage();
         return itsIndex > index || (lineage.remembers(itsIndex) && lineage.markAt(itsIndex) != itsPast);
+    }
+
+    /** Whether a forced recovery went on without that place, and could not claim to lose nothing. */
+    public boolean hasGivenUp(int itsEpoch, long itsIndex) {
+        Fork fork = forkWithout(itsEpoch, itsIndex);
+        return fork != null && !fork.hadEveryWitness();
+    }
+
+    /** The forced recovery that went on from before that place of an older epoch, if one did. */
+    private @Nullable Fork forkWithout(int itsEpoch, long itsIndex) {
+        if (itsEpoch >= epoch()) return null;
+        for (Fork fork : configuration.forks().reversed()) {
+            if (fork.epoch() <= itsEpoch) return fork.epoch() < itsEpoch || fork.index() < itsIndex ? fork : null;
+        }
+        return null;
     }
 
     public void write(Writer out) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The program's lease (Gray and Cheriton; rule T3): joining, renewing and leaving. Only the directory's clock decides
- * when it has run out, and no request ever waits for it.
+ * when it has run out, unless the cluster has gone back in time (F7), and no request ever waits for it.
  */
 public final class Lease {
     private static final long RETRY_NS = 100 * MS;
@@ -190,6 +190,10 @@ public final class Lease {
         if (state != State.JOINED) return;
         heardNs = loop.now();
         coordinator.heard(from);
+    }
+
+    public boolean isShorterThan(long ns) {
+        return leaseMs > 0 && leaseMs * MS < ns;
     }
 
     /** When the coordinator last answered. Any thread may ask. */

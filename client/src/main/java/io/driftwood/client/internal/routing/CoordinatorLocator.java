@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The search for the coordinator, by the lease's messages: first the supposed one, then every member of the directory. */
 public final class CoordinatorLocator {
+    private static final int TRIES_OF_A_FAILOVER = 6;
+
     private final Routes routes;
     private int unanswered;
 
@@ -35,6 +37,8 @@ public final class CoordinatorLocator {
             Link member = routes.toNode(node);
             if (member != null && member != coordinator) send.accept(member);
         }
+        Link unlisted = unanswered > TRIES_OF_A_FAILOVER ? routes.toUnlistedLeader(Refs.DIRECTORY) : null;
+        if (unlisted != null) send.accept(unlisted);
     }
 
     /** Only the coordinator answers. */

@@ -63,14 +63,21 @@ public final class RollCall {
             if (group == Refs.DIRECTORY) askDirectory.run();
             else if (group != restarted) sessions.get(group).locator.check();
         }
-        int call = ++calls;
+        giveUpLater(++calls);
+    }
+
+    private void giveUpLater(int call) {
         loop.after(MAX_WAIT_NS, () -> {
-            if (call == calls) end();
+            if (call != calls) return;
+            // Such a group is not down. It has said that it lacks what the program saw.
+            if (awaited.stream().anyMatch(sessions.olderEpochs::includes)) giveUpLater(call);
+            else end();
         });
     }
 
     /** The group's leader has let a frame through, so it has what the program saw. */
     public void answered(int group) {
+        sessions.olderEpochs.forget(group);
         if (held.isEmpty()) return;
         awaited.clear(group);
         if (awaited.isEmpty()) end();

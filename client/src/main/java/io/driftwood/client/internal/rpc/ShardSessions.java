@@ -48,6 +48,7 @@ public final class ShardSessions {
 
     public final KnownShortages shortages;
     public final RollCall rollCall;
+    public final OlderEpochs olderEpochs;
 
     final RequestsInFlight inFlight = new RequestsInFlight();
     final Backlog backlog;
@@ -61,6 +62,7 @@ public final class ShardSessions {
         this.encoder = encoder;
         this.locators = locators;
         shortages = new KnownShortages(loop);
+        olderEpochs = new OlderEpochs(loop);
         rollCall = new RollCall(loop, this, encoder.seen);
     }
 
