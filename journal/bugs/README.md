@@ -175,6 +175,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-forced-1](tester-forced-1.md) | after a recovery with a loss, a running program's puts went to leaves that were not in the tree | fixed |
 | [tester-forced-2](tester-forced-2.md) | after a recovery with a loss, programs disagreed about types | fixed |
 | [tester-forced-3](tester-forced-3.md) | an object whose migration was partly lost "kept moving" for ever | fixed |
+| [tester-forced-4](tester-forced-4.md) | after a loss that left a map's split half done, later puts vanished | fixed |
 | [tester-tools-1](tester-tools-1.md) | `restore` took a backup that was mixed from two stops | fixed |
 | [tester-tools-10](tester-tools-10.md) | two processes with one address went unnoticed | fixed |
 | [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |

@@ -16,7 +16,7 @@ A client then joins again with nothing cached, and with no older map. A recovery
 the dropping of hints at each new epoch ([tester-tools-3](tester-tools-3.md)).
 
 What a program writes to such a leaf before the order has reached it, or the leaf's node, is part of the loss. And a split that the loss
-left half done stays so, like any other transaction.
+left half done stays so, like any other transaction ([tester-forced-4](tester-forced-4.md)).
 
 **Tests.** `AfterALossTest.noPutGoesToALeafThatIsNotInTheTree`, which fails without the fix. Its two cases of an undone move now expect the
 eviction. Torture's check of leases accepts an expiry after a recovery that said that it evicts.

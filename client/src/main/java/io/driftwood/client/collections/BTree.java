@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A B+ tree in the heap, with fence keys, and one program's way of finding its nodes, as in Minuet and FaRM. Both kinds of
  * map, and each index, are one of these. {@link TreeChanges} changes it, {@link Merger} shrinks it, and {@link Scan} goes
- * through it.
+ * through it. {@link Damage} is for when a loss has broken these rules.
  *
  * <ul>
  *   <li>B1. At each level exactly one node covers a key, and its fences say so. So a call goes straight to the node
@@ -36,6 +36,9 @@ final class BTree implements AutoCloseable {
 
     /** A way is only ever wrong because somebody has changed the tree's shape since it was read. */
     private static final int MAX_WRONG_WAYS = 100;
+
+    /** After a loss, a way that is still wrong when the parent has been read again so often may be wrong for good. */
+    private static final int SUSPECT_WRONG_WAYS = 3;
 
     final Schema schema;
     final Ref root;
@@ -79,7 +82,23 @@ final class BTree implements AutoCloseable {
             if (!node.covers(key)) throw new ConflictException("the node no longer covers the key");
             return node;
         };
-        return call(source, key, node -> source.readPage(node, valuePath).thenApply(check), 0);
+        return call(source, key, node -> source.readPage(node, valuePath).thenApply(check), 0)
+                .thenCompose(node -> checked(source, key, node));
+    }
+
+    /** B10: for a node whose fences are to be believed. It asks nothing of the cluster if they fit the parent as remembered. */
+    CompletableFuture<TreeNode> checked(Source source, byte[] key, TreeNode node) {
+        if (!mayBeDamaged(node.ref()) || !node.covers(key)) return completedFuture(node);
+        return route(source, key).thenCompose(route -> {
+            if (node.isWithin(route)) return completedFuture(node);
+            return Damage.ruleOut(this, scopeFor(source), key)
+                    .thenCompose(sound -> forget(source, key, route.node()))
+                    .thenApply(done -> node);
+        });
+    }
+
+    private boolean mayBeDamaged(Ref node) {
+        return schema.heap().hasHadLoss() && !node.equals(root);
     }
 
     private <T> CompletableFuture<T> call(
@@ -89,7 +108,10 @@ final class BTree implements AutoCloseable {
                     if (!(Parts.cause(failure) instanceof ConflictException)) return failedFuture(failure);
                     if (wrongWays == MAX_WRONG_WAYS)
                         return failedFuture(new RefusedException("the map keeps changing shape"));
-                    return forget(source, key, route.node())
+                    CompletableFuture<?> sound = wrongWays == SUSPECT_WRONG_WAYS && mayBeDamaged(route.node())
+                            ? Damage.ruleOut(this, scopeFor(source), key)
+                            : completedFuture(null);
+                    return sound.thenCompose(done -> forget(source, key, route.node()))
                             .thenCompose(done -> call(source, key, call, wrongWays + 1));
                 }));
     }
@@ -127,7 +149,7 @@ final class BTree implements AutoCloseable {
                 .whenComplete((level, failure) -> scope.close());
     }
 
-    private TypedScope scopeFor(Source source) {
+    TypedScope scopeFor(Source source) {
         return schema.in(schema.heap().scope(source.deadline()));
     }
 

@@ -375,12 +375,17 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        Indexes<V> indexes = opened.get(context).indexes;
+        Opened<V> parts = opened.get(context);
+        Indexes<V> indexes = parts.indexes;
         Scan.Bounds bounds = range.encode(index.codec);
         Scan scan = scan(indexes.ready(context, index), context, bounds, valuePath);
         // Another program may have built it again, which this one finds out only by meeting the old one.
         if (scan.beginsAtDroppedLeaf()) scan = scan(indexes.ready(context, index), context, bounds, valuePath);
-        return scan.stream(item -> entry(item, Index.inMapAt(item.key())));
+        BTree searched = scan.tree;
+        return scan.stream(item -> {
+            if (schema.heap().hasHadLoss()) Damage.ruleOutInIndex(parts.tree, searched, item);
+            return entry(item, Index.inMapAt(item.key()));
+        });
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */

@@ -84,8 +84,11 @@ final class Merger {
         if (parent.size() == 1) return completedFuture(Step.ONLY_CHILD);
         int at = parent.entries().stream().map(Entry::value).toList().indexOf(node.ref());
         if (at < 0) throw new ConflictException("a node has left its parent");
-        return tx.readAsync(parent.value(at == 0 ? 1 : at - 1), ReadPath.NONE).thenApply(view -> {
+        int beside = at == 0 ? 1 : at - 1;
+        return tx.readAsync(parent.value(beside), ReadPath.NONE).thenApply(view -> {
             TreeNode sibling = TreeNode.of(new Source.Page(view, null));
+            // B10. If it is only that they changed between the reads, validation fails.
+            if (!node.hasBoundsOf(parent.route(at)) || !sibling.hasBoundsOf(parent.route(beside))) return Step.STAYS;
             // Leaves that differ in their tags are in different indexes.
             if (sibling.tag() != node.tag() || sibling.size() + node.size() > BTree.CAPACITY) return Step.STAYS;
             TreeNode left = at == 0 ? node : sibling;

@@ -26,7 +26,7 @@ final class Scan implements AutoCloseable {
     /** It reads one more leaf ahead for each that it has passed, so a short scan wastes little. */
     private static final int MAX_READ_AHEAD = 16;
 
-    private final BTree tree;
+    final BTree tree;
     private final Supplier<Source> sources;
     private final Bounds bounds;
     private final @Nullable ReadPath valuePath;

@@ -2,8 +2,10 @@ package io.driftwood.client.collections;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
+import io.driftwood.client.collections.BranchCache.Route;
 import io.driftwood.wire.TableLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -57,6 +59,29 @@ record TreeNode(Source.Page page, byte[] low, byte[] high) {
 
     boolean covers(byte[] key) {
         return !Keys.isBelow(key, low) && Keys.isBelow(key, high);
+    }
+
+    /** Of a branch that covers the key. */
+    int childFor(byte[] key) {
+        int at = size() - 1;
+        while (Keys.isBelow(key, key(at))) at--;
+        return at;
+    }
+
+    /** A branch's child, and the bounds that it gives it. */
+    Route route(int entry) {
+        return new Route(value(entry), key(entry), entry + 1 < size() ? key(entry + 1) : high);
+    }
+
+    /** Whether the route leads here, and allows all that this covers. It must not have been retired. */
+    boolean isWithin(Route route) {
+        return ref().equals(route.node())
+                && !Keys.isBelow(Keys.raised(low), route.low())
+                && !Keys.isBelow(route.high(), Keys.raised(high));
+    }
+
+    boolean hasBoundsOf(Route route) {
+        return Arrays.equals(low, Keys.lowered(route.low())) && Arrays.equals(high, Keys.lowered(route.high()));
     }
 
     List<Entry> entries() {

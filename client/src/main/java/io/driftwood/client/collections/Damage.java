@@ -1,0 +1,67 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.DamagedException;
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.TypedScope;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A forced recovery can undo one shard's part of a split or a merge, which breaks B1. The node may then claim keys that its parent
+ * gives to another, or lack some that it gives to no other. Neither is mended: what it has beyond its bounds may be the only copy.
+ *
+ * <ul>
+ *   <li>B10. A node that claims more than its parent gives it is never split, scanned or remembered, and one that differs at all is
+ *       never merged. So its bounds stay as they are, and no program, however old its memory, sends it another node's key.
+ * </ul>
+ */
+final class Damage {
+    private Damage() {}
+
+    /**
+     * Fails if the node for a key, which is not the root, is too wide or lacks the key. It reads node and parent at one instant, or a
+     * split between the two reads would look the same.
+     *
+     * @param scope is closed at the end
+     */
+    static CompletableFuture<?> ruleOut(BTree tree, TypedScope scope, byte[] key) {
+        byte[] above = Keys.raised(key);
+        return scope.transactAsync(tx -> tree.read(new Source(tx), above, null).thenCompose(parent -> {
+                    BranchCache.Route route = parent.route(parent.childFor(above));
+                    return tx.raw().readAsync(route.node(), ReadPath.NONE).thenApply(view -> {
+                        TreeNode node = TreeNode.of(new Source.Page(view, null));
+                        if (node.covers(key) && node.isWithin(route)) return true;
+                        throw found("this part of the map");
+                    });
+                }))
+                .whenComplete((sound, failure) -> scope.close());
+    }
+
+    /** Fails if an index has an entry that its map has not, since no write to the map would ever remove that. */
+    static void ruleOutInIndex(BTree map, BTree index, Scan.Item item) {
+        byte[] key = item.key();
+        byte[] inMap = Arrays.copyOfRange(key, Index.inMapAt(key), key.length - Short.BYTES);
+        try (TypedScope scope = map.scopeFor(item.source())) {
+            if (Objects.equals(Objects.requireNonNull(item.value()).ref(), valueOf(map, scope, inMap))) return;
+            // Unless it has only been changed since the index was read.
+            scope.update(tx -> {
+                Ref indexed = valueOf(index, tx, key);
+                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, inMap)))
+                    throw found("this index of the map");
+            });
+        }
+    }
+
+    private static @Nullable Ref valueOf(BTree tree, Context context, byte[] key) {
+        return tree.await(tree.lookUp(new Source(context), key, null)).value();
+    }
+
+    private static DamagedException found(String part) {
+        return new DamagedException(part + " was damaged when a forced recovery lost writes, and stays so."
+                + " Copy what can be read into a new map, or restore a backup");
+    }
+}
