@@ -189,6 +189,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-9](tester-tools-9.md) | the only way back to left-out copies was a command that said that it deleted them | fixed |
 | [tester-witness-1](tester-witness-1.md) | after snapshots, a forced recovery let a running program be answered from the past | fixed |
 | [tester-witness-2](tester-witness-2.md) | a program that saw a forced recovery which snapshots then undid was never served and never expired | fixed |
+| [tester-types-1](tester-types-1.md) | after a loss, a record that had gained a field could no longer read its old objects | fixed |
+| [tester-types-2](tester-types-2.md) | after a loss, a lost field was still read as another, with nobody having vouched | fixed |
+| [tester-types-3](tester-types-3.md) | the first call to meet a line that had been put back could give `WrongTypeException` | fixed |
 
 ## Found while fixing the others
 

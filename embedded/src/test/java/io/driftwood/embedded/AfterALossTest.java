@@ -19,6 +19,7 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
@@ -28,6 +29,7 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,8 @@ class AfterALossTest {
     record Booking(long id, long kilos) {}
 
     record Refund(long account, long cents) {}
+
+    record Load(List<Handle<Booking>> bookings) {}
 
     @HeapName("Parcel")
     record Parcel(long id) {}
@@ -282,6 +286,110 @@ class AfterALossTest {
         assertEquals(
                 new WholeParcel(7, 24, 0),
                 scope.get(Handle.of(WholeParcel.class, scope.raw().redeem(ticket[0]))));
+    }
+
+    /** The program that added the field has gone, and one that never knew of it puts the line back. */
+    @Test
+    void aLineThatWasPutBackIsNotReadByFieldsThatItLacks() {
+        Place healthy = Place.onShard(healthyShard());
+        Driftwood writer = cluster.connect();
+        Schema[] earlier = new Schema[1];
+        byte[][] ticket = new byte[1][];
+        lose(() -> {
+            earlier[0] = Schema.declare(running, Parcel.class);
+            ticket[0] = make(Schema.declare(writer, WeighedParcel.class), new WeighedParcel(2, 70), healthy);
+        });
+        forceAll();
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Parcel.class);
+        TypedScope priced = Schema.declare(later, PricedParcel.class).scope();
+        earlier[0].scope().close();
+
+        Ref object = priced.raw().redeem(ticket[0]);
+        Handle<PricedParcel> parcel = Handle.of(PricedParcel.class, object);
+        Field<PricedParcel, Long> cents = Field.of(PricedParcel::cents);
+        assertThrows(DeclarationException.class, () -> priced.get(parcel));
+        assertThrows(DeclarationException.class, () -> priced.set(parcel, cents, 5L));
+        assertThrows(DeclarationException.class, () -> priced.update(tx -> tx.set(parcel, cents, 5L)));
+
+        TypedScope weighed =
+                Schema.declareAfterRecovery(later, 1, WeighedParcel.class).scope();
+        assertEquals(new WeighedParcel(2, 70), weighed.get(Handle.of(WeighedParcel.class, object)));
+        assertThrows(WrongTypeException.class, () -> priced.get(parcel));
+    }
+
+    @Test
+    void versionsThatNeverConflictedReadEachOthersObjects() {
+        Place healthy = Place.onShard(healthyShard());
+        Schema[] earlier = new Schema[2];
+        byte[][] ticket = new byte[1][];
+        lose(() -> {
+            earlier[0] = Schema.declare(running, Parcel.class);
+            earlier[1] = Schema.declare(running, WeighedParcel.class);
+            ticket[0] = make(earlier[1], new WeighedParcel(1, 70), healthy);
+        });
+        forceAll();
+        TypedScope fresh =
+                Schema.declare(cluster.connect(), WeighedParcel.class).scope();
+        earlier[1].scope().close();
+        assertEquals(new WeighedParcel(1, 70), fresh.get(redeem(fresh, WeighedParcel.class, ticket[0])));
+
+        Handle<WeighedParcel> light = redeem(fresh, WeighedParcel.class, make(earlier[0], new Parcel(4), healthy));
+        fresh.set(light, Field.of(WeighedParcel::kilos), 3L);
+        assertEquals(new WeighedParcel(4, 3), fresh.get(light));
+
+        TypedScope oldest = earlier[0].scope();
+        Handle<WeighedParcel> made = fresh.allocate(healthy, WeighedParcel.class, new WeighedParcel(5, 9));
+        Handle<Parcel> seen = redeem(oldest, Parcel.class, fresh.raw().issueTicket(made.ref(), Duration.ofMinutes(5)));
+        oldest.set(seen, Field.of(Parcel::id), 6L);
+        assertEquals(new Parcel(6), oldest.get(seen));
+    }
+
+    /** Each call is the first of its schema to meet the number, and meets it on the client's loop. */
+    @Test
+    void aCallWaitsToLearnOfALineThatWasPutBack() throws InterruptedException {
+        Place healthy = Place.onShard(healthyShard());
+        Schema[] earlier = new Schema[1];
+        byte[][] tickets = new byte[2][];
+        lose(() -> {
+            earlier[0] = Schema.declare(running, Booking.class, Load.class);
+            TypedScope scope = earlier[0].scope();
+            Handle<Booking> made = scope.allocate(healthy, Booking.class, new Booking(1, 10));
+            tickets[0] = scope.raw().issueTicket(made.ref(), Duration.ofMinutes(5));
+            Ref channel = scope.raw().openChannel(healthy, 4);
+            scope.send(channel, new Load(List.of(made)));
+            tickets[1] = scope.raw().issueTicket(channel, Duration.ofMinutes(5));
+        });
+        forceAll();
+        Driftwood later = cluster.connect();
+        Scope raw = later.scope();
+        List<TypedScope> each = Stream.generate(
+                        () -> Schema.declare(later, Booking.class, Load.class).in(raw))
+                .limit(4)
+                .toList();
+        earlier[0].scope().close();
+
+        Handle<Booking> booking = Handle.of(Booking.class, raw.redeem(tickets[0]));
+        Field<Booking, Long> kilos = Field.of(Booking::kilos);
+        each.get(0).update(tx -> tx.set(booking, kilos, 11L));
+        assertTrue(each.get(1).compareAndSetAsync(booking, kilos, 11L, 12L).join());
+        assertEquals(
+                new Booking(1, 12),
+                each.get(2).readAsync(booking, Fetch.alone()).join().value());
+        Load load = each.get(3)
+                .receive(raw.redeem(tickets[1]), Load.class, Duration.ofSeconds(30))
+                .orElseThrow();
+        assertEquals(new Booking(1, 12), each.get(3).get(load.bookings().get(0)));
+    }
+
+    /** Returns a ticket for it. */
+    private static byte[] make(Schema schema, Record value, Place place) {
+        Scope scope = schema.scope().raw();
+        return scope.issueTicket(scope.allocate(place, schema.encode(value)), Duration.ofMinutes(5));
+    }
+
+    private static <T> Handle<T> redeem(TypedScope scope, Class<T> type, byte[] ticket) {
+        return Handle.of(type, scope.raw().redeem(ticket));
     }
 
     private void lose(Runnable writes) {

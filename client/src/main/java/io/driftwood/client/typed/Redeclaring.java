@@ -4,8 +4,13 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.View;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -13,11 +18,17 @@ import java.util.function.Supplier;
  * gives the heap back the declarations that it knows, since other shards may have objects of those types, and declares its own again.
  */
 final class Redeclaring {
+    private static final String BEING_DECLARED = "the types are being declared again, after a forced recovery";
+
     private final Driftwood heap;
     private final List<RecordLayout> declared;
     private final Supplier<List<TypeRegistry.Entry>> declare;
     private volatile Known known;
     private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
+    private boolean isLatestWaiting;
+
+    /** The unsettled numbers for whose sake the registry has been read again. */
+    private final Set<Integer> lookedUp = ConcurrentHashMap.newKeySet();
 
     /** The counts and the mark are from before the registry was read. */
     private record Known(int rejoins, int epoch, int restartMark, TypeNumbers numbers) {}
@@ -54,14 +65,37 @@ final class Redeclaring {
         return isInDoubt(now) ? afresh() : now.numbers;
     }
 
-    /** For reading an object that has this number. If that was skipped, another program may have put its line back since. */
+    /** For an object that has this number. The client's loop can't wait for the registry, so it is refused unless it has {@link #lookUp looked}. */
     TypeNumbers currentFor(int number) {
+        // Asked first, so that the numbers are no older than the answer.
+        boolean wasLookedUp = !lookedUp.isEmpty() && lookedUp.contains(number);
         TypeNumbers numbers = current();
-        TypeRegistry.Entry entry = numbers.entryOf(number);
-        if (entry == null || !entry.isSkipped()) return numbers;
+        if (!numbers.isUnsettled(number)) return numbers;
         if (heap.mayBlock()) return afresh();
-        var unused = start();
-        return numbers;
+        var unused = start().thenRun(() -> lookedUp.add(number));
+        if (wasLookedUp) return numbers;
+        throw new RefusedException(BEING_DECLARED);
+    }
+
+    /** Only after a forced recovery does {@link #lookUp} have anything to do. */
+    boolean mayNeedLookUp() {
+        return known.numbers.hasGap();
+    }
+
+    /** Reads the registry again if any of these objects needs it, and then completes on the client's loop. */
+    CompletableFuture<View> lookUp(View tree) {
+        TypeNumbers numbers = known.numbers;
+        Set<Integer> unsettled = new HashSet<>();
+        tree.forEach(view -> {
+            if (numbers.isUnsettled(view.type())) unsettled.add(view.type());
+        });
+        if (unsettled.isEmpty()) return CompletableFuture.completedFuture(tree);
+        return start().handle((done, failure) -> failure)
+                .thenCompose(failure -> heap.after(Duration.ZERO).thenCompose(onLoop -> {
+                    if (failure != null) return CompletableFuture.failedFuture(failure);
+                    lookedUp.addAll(unsettled);
+                    return CompletableFuture.completedFuture(tree);
+                }));
     }
 
     /** Settles any doubt while the caller may still wait: the numbers may next be needed on the client's loop. */
@@ -78,16 +112,26 @@ final class Redeclaring {
         CompletableFuture<Void> done = start();
         if (heap.mayBlock()) heap.await(done);
         Known now = known;
-        if (!heap.mayBlock() || isInDoubt(now))
-            throw new RefusedException("the types are being declared again, after a forced recovery");
+        if (!heap.mayBlock() || isInDoubt(now)) throw new RefusedException(BEING_DECLARED);
         return now.numbers;
     }
 
     /** On a thread of its own, since the caller may be the client's loop. */
     private synchronized CompletableFuture<Void> start() {
-        if (latest.isDone())
-            latest = CompletableFuture.runAsync(() -> known = read(known.numbers.entries), Redeclaring::onNewThread);
+        // A reading that has begun may be from before the caller's line was put back.
+        if (!isLatestWaiting) {
+            latest = latest.exceptionally(toldToItsCallers -> null)
+                    .thenRunAsync(this::readAgain, Redeclaring::onNewThread);
+            isLatestWaiting = true;
+        }
         return latest.copy();
+    }
+
+    private void readAgain() {
+        synchronized (this) {
+            isLatestWaiting = false;
+        }
+        known = read(known.numbers.entries);
     }
 
     private static void onNewThread(Runnable task) {

@@ -121,11 +121,29 @@ public final class Schema {
         TypeNumbers known = numbers.currentFor(view.type());
         RecordLayout layout = known.layoutOf(view.type());
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
+        checkIsNotShort(known, view);
         TypeRegistry.Entry entry = known.entryOf(view.type());
         String found = "of an undeclared type";
         if (entry != null && !entry.isSkipped())
             found = "a " + entry.name() + (layout == null ? ", which this schema does not declare" : "");
         throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
+    }
+
+    private void checkIsNotShort(TypeNumbers known, View object) {
+        TypeRegistry.Entry entry = known.entryOf(object.type());
+        if (entry != null && known.isShort(object.type())) throw TypeLines.notVouchedFor(entry, heap.rootEpoch());
+    }
+
+    /** A read that ends only when the client's loop can tell the types of what it found. */
+    CompletableFuture<View> withTypes(CompletableFuture<View> read) {
+        if (!numbers.mayNeedLookUp()) return read;
+        return read.thenCompose(view -> view == null ? read : numbers.lookUp(view));
+    }
+
+    /** The lists that a read missed, for a caller that may be the client's loop. */
+    CompletableFuture<Lists> listsAsync(View view, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+        if (!numbers.mayNeedLookUp()) return Lists.missingFrom(view, this::listFields, read);
+        return numbers.lookUp(view).thenCompose(known -> Lists.missingFrom(view, this::listFields, read));
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
@@ -147,7 +165,7 @@ public final class Schema {
     /** Reads an object, what the fetch leads to, and the lists of them all. */
     <T> CompletableFuture<Snapshot<T>> read(
             Handle<T> object, Fetch<T> fetch, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
-        CompletableFuture<View> tree = read.apply(object.ref(), fetch.path(object.type()));
+        CompletableFuture<View> tree = withTypes(read.apply(object.ref(), fetch.path(object.type())));
         if (!fetch.mayMissLists(object.type())) return tree.thenApply(view -> snapshot(object, view, Lists.NONE));
         return tree.thenCompose(view ->
                 Lists.missingFrom(view, this::listFields, read).thenApply(lists -> snapshot(object, view, lists)));
@@ -159,12 +177,15 @@ public final class Schema {
 
     /** Whether some objects of the field's type may have a number that a lost declaration gave it. */
     boolean mayHaveOtherNumbers(Field<?, ?> field) {
-        return numbers.current().isAfterGap(field.layout) && heap.hasHadLoss();
+        // After two losses, even a line that was put back may have a twin that is not back yet.
+        return (numbers.current().mayHaveOtherLines(field.layout) || heap.rootEpoch() > 1) && heap.hasHadLoss();
     }
 
     /** The object's own number, which must be one of those of the field's type. */
     int numberOf(View object, Field<?, ?> field) {
-        if (numbers.currentFor(object.type()).layoutOf(object.type()) == field.layout) return object.type();
+        TypeNumbers known = numbers.currentFor(object.type());
+        if (known.layoutOf(object.type()) == field.layout) return object.type();
+        checkIsNotShort(known, object);
         throw new WrongTypeException("expected a " + RecordShape.nameOf(field.layout.type) + ", but found " + object);
     }
 

@@ -29,7 +29,7 @@ final class TypeCheck implements Deferred {
 
     @Override
     public CompletableFuture<?> flush() {
-        return tx.readAsync(object, ReadPath.NONE)
+        return schema.withTypes(tx.readAsync(object, ReadPath.NONE))
                 .thenAccept(view -> fields.forEach(field -> schema.numberOf(view, field)));
     }
 }

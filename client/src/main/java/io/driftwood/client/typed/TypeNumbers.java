@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,14 @@ final class TypeNumbers {
     /** By {@link RecordLayout#index}. Zero for what is not declared. */
     private final int[] numberOfLayout;
 
-    /** By line of the registry. */
+    /** By {@link RecordLayout#index}. */
+    private final boolean[] hasSeveralLines;
+
+    /** By line of the registry. Null unless the line lists all of the layout's fields: see {@link TypeLines}. */
     private final @Nullable RecordLayout[] layouts;
+
+    /** The lines that lack only some fields at the end of one of these records. */
+    private final BitSet shortLines = new BitSet();
 
     /** The lines from here on are from after a forced recovery. */
     private final int firstAfterGap;
@@ -22,16 +29,32 @@ final class TypeNumbers {
                 (int) entries.stream().takeWhile(entry -> !entry.isSkipped()).count();
         numberOfLayout = new int
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
+        hasSeveralLines = new boolean[numberOfLayout.length];
         layouts = new RecordLayout[entries.size()];
         for (RecordLayout layout : declared) {
-            int line = TypeRegistry.indexOf(entries, layout);
-            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + line;
-            TypeRegistry.Entry written = entries.get(line);
-            for (int other = 0; other <= line; other++) {
-                if (written.extendsOrIs(entries.get(other))
-                        || entries.get(other).extendsOrIs(written)) layouts[other] = layout;
+            TypeRegistry.Entry record = TypeRegistry.Entry.of(layout);
+            int[] lines = TypeLines.linesOf(entries, record.name());
+            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + TypeLines.lineToWrite(entries, record);
+            hasSeveralLines[layout.index] = lines.length > 1;
+            for (int line : lines) {
+                if (entries.get(line).lists(record)) layouts[line] = layout;
+                else if (entries.get(line).agreesWith(record)) shortLines.set(line);
             }
         }
+    }
+
+    boolean hasGap() {
+        return firstAfterGap < entries.size();
+    }
+
+    boolean isShort(int number) {
+        return entryOf(number) != null && shortLines.get(number - TypeRegistry.FIRST_NUMBER);
+    }
+
+    /** Whether a later reading may give it a layout: when its line has been put back, or has been vouched for. */
+    boolean isUnsettled(int number) {
+        TypeRegistry.Entry entry = entryOf(number);
+        return entry != null && (entry.isSkipped() || isShort(number));
     }
 
     int numberOf(RecordLayout layout) {
@@ -40,9 +63,9 @@ final class TypeNumbers {
         return number;
     }
 
-    /** Whether it was declared after a forced recovery, and so perhaps in the lost entries too. */
-    boolean isAfterGap(RecordLayout layout) {
-        return numberOf(layout) - TypeRegistry.FIRST_NUMBER >= firstAfterGap;
+    /** Whether it has another line, or was declared after a forced recovery and so perhaps in the lost entries too. */
+    boolean mayHaveOtherLines(RecordLayout layout) {
+        return numberOf(layout) - TypeRegistry.FIRST_NUMBER >= firstAfterGap || hasSeveralLines[layout.index];
     }
 
     @Nullable

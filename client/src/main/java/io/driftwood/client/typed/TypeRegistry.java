@@ -19,7 +19,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,11 +46,16 @@ final class TypeRegistry {
         private static final String ENUM = "enum ";
 
         /** No class or enum has this name. */
-        private static final Entry SKIPPED = new Entry("", false, 0, List.of());
+        static final Entry SKIPPED = new Entry("", false, 0, List.of());
 
         /** A skipped line, which records a caller's word that no field is missing after so many forced recoveries. */
         static Entry vouching(int recoveries) {
             return new Entry("", false, recoveries, List.of());
+        }
+
+        static Entry of(RecordLayout layout) {
+            List<String> fields = layout.shape.declarations;
+            return new Entry(RecordShape.nameOf(layout.type), layout.isImmutable, fields.size(), fields);
         }
 
         static Entry parse(String line) {
@@ -66,19 +72,52 @@ final class TypeRegistry {
             return Utf8.encode(String.join(";", parts), DeclarationException::new);
         }
 
-        /** One of the two must be the other with fields added at its end. A number may be wider than it first was. */
-        Entry reconcile(boolean declaredImmutable, List<String> declared) {
-            if (declaredImmutable != isImmutable)
+        /** Whether one is the other with fields added at its end. A number may be wider in either. */
+        boolean agreesWith(Entry other) {
+            return name.equals(other.name)
+                    && isImmutable == other.isImmutable
+                    && IntStream.range(0, Math.min(fields.size(), other.fields.size()))
+                            .allMatch(i -> fits(i, other) || other.fits(i, this));
+        }
+
+        /** Whether the record may read and write this line's objects. */
+        boolean lists(Entry record) {
+            return record.fields.size() <= fields.size() && agreesWith(record);
+        }
+
+        /** Whether the record may also make them. Its numbers may be wider than they first were. */
+        boolean admits(Entry record) {
+            return lists(record)
+                    && record.fields.size() >= original
+                    && IntStream.range(0, record.fields.size()).allMatch(i -> fits(i, record));
+        }
+
+        private boolean fits(int i, Entry record) {
+            String known = fields.get(i);
+            String wanted = record.fields.get(i);
+            return nameIn(known).equals(nameIn(wanted)) && SimpleTypes.widens(typeIn(known), typeIn(wanted));
+        }
+
+        /** Says why, if added fields would not be enough for it to admit the record. */
+        void checkFor(Entry record) {
+            if (record.isImmutable != isImmutable)
                 throw conflict(
                         isImmutable
                                 ? "it is @Immutable in the heap, but not here"
                                 : "it is @Immutable here, but not in the heap");
-            for (int i = 0; i < Math.min(fields.size(), declared.size()); i++) checkField(i, declared);
-            if (declared.size() < original) throw missing(declared.size());
-            if (declared.size() <= fields.size()) return this;
+            for (int i = 0; i < Math.min(fields.size(), record.fields.size()); i++) checkField(i, record.fields);
+            if (record.fields.size() < original) throw missing(record.fields.size());
+        }
+
+        Entry withFieldsOf(Entry record) {
+            if (record.fields.size() <= fields.size()) return this;
             List<String> longer = new ArrayList<>(fields);
-            longer.addAll(declared.subList(fields.size(), declared.size()));
+            longer.addAll(record.fields.subList(fields.size(), record.fields.size()));
             return new Entry(name, isImmutable, original, longer);
+        }
+
+        List<String> firstFields() {
+            return fields.subList(0, original);
         }
 
         boolean isSkipped() {
@@ -101,7 +140,7 @@ final class TypeRegistry {
             List<String> all =
                     Stream.concat(fields.stream(), declared.stream()).distinct().toList();
             // Only an older program may lack any, and that has all the first ones, and none that is new.
-            for (String needed : all.equals(fields) ? fields.subList(0, original) : fields) {
+            for (String needed : all.equals(fields) ? firstFields() : fields) {
                 if (!declared.contains(needed))
                     throw conflict("its alternative " + needed
                             + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
@@ -148,40 +187,40 @@ final class TypeRegistry {
      */
     static List<Entry> declare(
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
-        return change(heap, true, entries -> {
-            Entry word = Entry.vouching(recoveries);
-            if (recoveries > 0 && recoveries == heap.rootEpoch() && !entries.contains(word)) entries.add(word);
-            for (RecordLayout layout : layouts) merge(entries, layout);
-            for (Class<?> type : enums) mergeEnum(entries, type);
+        return change(heap, (entries, epoch) -> {
+            TypeLines lines = new TypeLines(entries, heap.hasHadLoss() ? epoch : 0, recoveries == epoch ? epoch : 0);
+            for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
+            for (Class<?> type : enums)
+                lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
         });
     }
 
     /** Puts back what a forced recovery has taken from lines that were read before it. */
     static void restore(Driftwood heap, List<Entry> remembered) {
-        change(heap, false, entries -> {
-            for (int line = 0; line < remembered.size(); line++) {
-                Entry own = remembered.get(line);
-                if (line == entries.size()) entries.add(own);
-                else if (entries.get(line).isSkipped() || own.extendsOrIs(entries.get(line))) entries.set(line, own);
-            }
-        });
+        change(heap, (entries, epoch) -> putBack(entries, remembered));
+    }
+
+    static void putBack(List<Entry> entries, List<Entry> remembered) {
+        for (int line = 0; line < remembered.size(); line++) {
+            Entry own = remembered.get(line);
+            if (line == entries.size()) entries.add(own);
+            else if (entries.get(line).isSkipped() || own.extendsOrIs(entries.get(line))) entries.set(line, own);
+        }
     }
 
     /** The registry is kept on the roots' shard, so the two are lost together, and its reference has that shard's epoch. */
-    private static List<Entry> change(Driftwood heap, boolean isNews, Consumer<List<Entry>> edit) {
+    private static List<Entry> change(Driftwood heap, ObjIntConsumer<List<Entry>> edit) {
         try (Scope scope = heap.scope()) {
             int epoch = heap.rootEpoch();
             while (true) {
                 Ref current = scope.getRoot(ROOT);
                 List<Entry> known = current == null ? List.of() : parse(scope.read(current));
-                List<Entry> wanted = new ArrayList<>(known);
-                edit.accept(wanted);
-                if (wanted.equals(known)) return known;
                 int writtenIn =
                         current == null || current.homeShard() != heap.rootShard() ? 0 : Refs.epoch(current.id());
-                wanted = skipLostLines(known, epoch - writtenIn);
-                edit.accept(wanted);
-                if (isNews && heap.hasHadLoss()) checkAddedFields(known, wanted, epoch);
+                List<Entry> withGap = skipLostLines(known, epoch - writtenIn);
+                List<Entry> wanted = new ArrayList<>(withGap);
+                edit.accept(wanted, epoch);
+                if (wanted.equals(withGap)) return known;
                 if (wanted.size() > Limit.DECLARED_TYPES.max())
                     throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
                 byte[][] lines = wanted.stream().map(Entry::toBytes).toArray(byte[][]::new);
@@ -193,22 +232,8 @@ final class TypeRegistry {
         }
     }
 
-    /** A field has no number to skip. If one was lost, objects that have it would show it as whichever is added in its place. */
-    private static void checkAddedFields(List<Entry> known, List<Entry> wanted, int recoveries) {
-        if (recoveries == 0 || wanted.contains(Entry.vouching(recoveries))) return;
-        int linesFromBefore = Math.min(known.size(), wanted.lastIndexOf(Entry.SKIPPED));
-        for (int line = 0; line < linesFromBefore; line++) {
-            Entry entry = known.get(line);
-            if (entry.isEnum() || entry.equals(wanted.get(line))) continue;
-            throw new DeclarationException(entry.name + " gains a field, but a forced recovery may have lost one that"
-                    + " objects already have in its place. The heap has " + entry.name + "("
-                    + String.join(", ", entry.fields) + "). Once, call Schema.declareAfterRecovery(heap, " + recoveries
-                    + ", ...) with the latest version of every record that had gained fields");
-        }
-    }
-
     /** A forced recovery may have lost declarations whose numbers are in use. So each skips an eighth of those that are left. */
-    private static List<Entry> skipLostLines(List<Entry> known, int recoveries) {
+    static List<Entry> skipLostLines(List<Entry> known, int recoveries) {
         List<Entry> entries = new ArrayList<>(known);
         for (int i = 0; i < recoveries; i++)
             entries.addAll(Collections.nCopies((Limit.DECLARED_TYPES.max() - entries.size()) / 8, Entry.SKIPPED));
@@ -218,27 +243,6 @@ final class TypeRegistry {
     static List<Entry> read(Scope scope) {
         Ref current = scope.getRoot(ROOT);
         return current == null ? List.of() : parse(scope.read(current));
-    }
-
-    /** A type has two lines if it was declared again before a lost one was put back. The last is the one that is written. */
-    static int indexOf(List<Entry> entries, RecordLayout layout) {
-        return entries.stream().map(Entry::name).toList().lastIndexOf(RecordShape.nameOf(layout.type));
-    }
-
-    private static void merge(List<Entry> entries, RecordLayout layout) {
-        List<String> fields = layout.shape.declarations;
-        int index = indexOf(entries, layout);
-        if (index < 0)
-            entries.add(new Entry(RecordShape.nameOf(layout.type), layout.isImmutable, fields.size(), fields));
-        else entries.set(index, entries.get(index).reconcile(layout.isImmutable, fields));
-    }
-
-    private static void mergeEnum(List<Entry> entries, Class<?> type) {
-        String name = Entry.ENUM + RecordShape.nameOf(type);
-        List<String> constants = ValueTypes.alternativesOf(type);
-        int index = entries.stream().map(Entry::name).toList().lastIndexOf(name);
-        if (index < 0) entries.add(new Entry(name, false, constants.size(), constants));
-        else entries.set(index, entries.get(index).reconcileConstants(constants));
     }
 
     private static List<Entry> parse(View registry) {

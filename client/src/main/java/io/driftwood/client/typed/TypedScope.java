@@ -98,7 +98,8 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
-        return listsOf(view).thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));
+        return schema.listsAsync(view, scope.async()::read)
+                .thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));
     }
 
     private CompletableFuture<Lists> listsOf(View view) {
@@ -132,8 +133,7 @@ public final class TypedScope implements Context, AutoCloseable {
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         if (!schema.mayHaveOtherNumbers(field))
             return compareAndSetAsync(object, schema.number(field.layout), field, expected, value);
-        return scope.async()
-                .read(object.ref(), ReadPath.NONE)
+        return schema.withTypes(scope.async().read(object.ref(), ReadPath.NONE))
                 .thenCompose(view -> compareAndSetAsync(object, schema.numberOf(view, field), field, expected, value));
     }
 
@@ -220,7 +220,8 @@ public final class TypedScope implements Context, AutoCloseable {
     private record WholeMessage(Message message, Lists lists) {}
 
     private CompletableFuture<WholeMessage> withLists(Message message) {
-        return listsOf(message.view()).thenApply(lists -> new WholeMessage(message, lists));
+        return schema.listsAsync(message.view(), scope.async()::read)
+                .thenApply(lists -> new WholeMessage(message, lists));
     }
 
     private <T> T decode(WholeMessage whole, Class<T> type) {

@@ -58,7 +58,7 @@ public final class TypedTransaction implements Context {
     /** Reads what a field of an untyped table points to, or gives null. Only that field has to stay as it is. */
     public <T> CompletableFuture<@Nullable Snapshot<T>> followAsync(
             Ref table, int field, Class<T> type, Fetch<T> fetch) {
-        CompletableFuture<@Nullable View> found = tx.followAsync(table, field, fetch.path(type));
+        CompletableFuture<@Nullable View> found = schema.withTypes(tx.followAsync(table, field, fetch.path(type)));
         if (!fetch.mayMissLists(type))
             return found.thenApply(view -> view == null ? null : decode(view, type, Lists.NONE));
         return found.thenCompose(view -> view == null

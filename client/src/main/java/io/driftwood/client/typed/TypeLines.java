@@ -1,0 +1,95 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.typed.TypeRegistry.Entry;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What declaring does to the registry's lines. A type has several if it was declared again before a lost one was put back. One rule
+ * holds however many it has: <b>a record reads and writes an object only if the object's own line lists all the record's fields.</b>
+ * So a record adds its fields to each line of its type that may gain them, and does without the objects of the others.
+ */
+final class TypeLines {
+    private final List<Entry> entries;
+    private final int recoveries;
+
+    /** The lines before this are from before a loss. Their objects may have fields that the lines have lost. */
+    private final int firstWhole;
+
+    private final boolean wasVouchedFor;
+    private final boolean isVouching;
+
+    /**
+     * @param entries are changed in place
+     * @param recoveries how many the roots' shard has had, or 0 if none can have lost anything
+     * @param word see {@link Schema#declareAfterRecovery}. Or 0
+     */
+    TypeLines(List<Entry> entries, int recoveries, int word) {
+        this.entries = entries;
+        this.recoveries = recoveries;
+        firstWhole = recoveries == 0 ? 0 : entries.lastIndexOf(Entry.SKIPPED);
+        wasVouchedFor = entries.contains(Entry.vouching(recoveries));
+        isVouching = word > 0 && !entries.contains(Entry.vouching(word));
+        if (isVouching) entries.add(Entry.vouching(word));
+    }
+
+    /** In the order of their numbers. */
+    static int[] linesOf(List<Entry> entries, String name) {
+        return IntStream.range(0, entries.size())
+                .filter(line -> entries.get(line).name().equals(name))
+                .toArray();
+    }
+
+    /** The line whose number a record's new objects get, or -1. */
+    static int lineToWrite(List<Entry> entries, Entry record) {
+        return IntStream.of(linesOf(entries, record.name()))
+                .filter(line -> entries.get(line).admits(record))
+                .max()
+                .orElse(-1);
+    }
+
+    void declareRecord(Entry record) {
+        int[] lines = linesOf(entries, record.name());
+        List<Entry> before = IntStream.of(lines).mapToObj(entries::get).toList();
+        if (before.isEmpty()) entries.add(record);
+        for (int line : lines) {
+            if (mayGain(line, record, before))
+                entries.set(line, entries.get(line).withFieldsOf(record));
+        }
+        if (lineToWrite(entries, record) >= 0) return;
+        for (Entry entry : before) entry.checkFor(record);
+        throw notVouchedFor(before.get(0), recoveries);
+    }
+
+    private boolean mayGain(int line, Entry record, List<Entry> ofItsType) {
+        Entry entry = entries.get(line);
+        if (!entry.agreesWith(record)) return false;
+        // A field has no number to skip. If one was lost, objects that have it would show it as whichever is added in
+        // its place.
+        if (line < firstWhole && !wasVouchedFor) return isVouching;
+        // The fields that were vouched for are only in another line, if this one has been put back since.
+        return ofItsType.stream().noneMatch(other -> other.agreesWith(entry) && !other.agreesWith(record));
+    }
+
+    static DeclarationException notVouchedFor(Entry entry, int recoveries) {
+        return new DeclarationException(entry.name() + " gains a field, but a forced recovery may have lost one that"
+                + " objects already have in its place. The heap has " + entry.name() + "("
+                + String.join(", ", entry.fields()) + "). Once, call Schema.declareAfterRecovery(heap, " + recoveries
+                + ", ...) with the latest version of every record that had gained fields");
+    }
+
+    /** Constants are stored by name, so only the last line gains any. An earlier one may show that a version is older than that. */
+    void declareEnum(String name, List<String> constants) {
+        int[] lines = linesOf(entries, name);
+        if (lines.length == 0) {
+            entries.add(new Entry(name, false, constants.size(), constants));
+            return;
+        }
+        int last = lines[lines.length - 1];
+        boolean isOlder = entries.get(last).fields().containsAll(constants)
+                && IntStream.of(lines)
+                        .anyMatch(
+                                line -> constants.containsAll(entries.get(line).firstFields()));
+        if (!isOlder) entries.set(last, entries.get(last).reconcileConstants(constants));
+    }
+}
