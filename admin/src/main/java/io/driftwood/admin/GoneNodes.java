@@ -66,7 +66,7 @@ public final class GoneNodes {
             String obstacle;
             try {
                 plan = advance(ids);
-                obstacle = plan.steps().isEmpty() ? forget(plan) : obstacle(plan);
+                obstacle = plan.steps().stream().allMatch(this::isGivenUp) ? forget(plan) : obstacle(plan);
             } catch (RefusedException noAnswer) {
                 obstacle = ""; // The directory is electing a leader.
             }
@@ -98,7 +98,7 @@ public final class GoneNodes {
     }
 
     private String verdict(RemovalPlan plan) {
-        if (has(plan, Action.FORCE_WITH_LOSS)) return "CONFIRMED WRITES MAY BE LOST, as it says above.";
+        if (plan.steps().stream().anyMatch(GoneNodes::isLoss)) return "CONFIRMED WRITES MAY BE LOST, as it says above.";
         if (has(plan, Action.UNDECIDED) || has(plan, Action.BLOCKED))
             return "What may be lost is not yet known for every group. None that may lose a confirmed write is forced"
                     + " unless --accept-loss names it.";
@@ -139,7 +139,7 @@ public final class GoneNodes {
                 .toList();
         boolean noDirectory =
                 stopped.stream().anyMatch(step -> step.group() == Refs.DIRECTORY && step.action() != Action.NEEDS_NODE);
-        return noDirectory || stopped.size() == plan.steps().size()
+        return noDirectory || plan.steps().stream().allMatch(step -> stopped.contains(step) || isGivenUp(step))
                 ? stopped.stream().map(Step::text).collect(Collectors.joining("\n"))
                 : "";
     }
@@ -170,7 +170,16 @@ public final class GoneNodes {
     }
 
     private boolean isUnacceptedLoss(Step step) {
-        return step.action() == Action.FORCE_WITH_LOSS && !acceptedLosses.contains(step.group());
+        return isLoss(step) && !acceptedLosses.contains(step.group());
+    }
+
+    private static boolean isLoss(Step step) {
+        return step.action() == Action.FORCE_WITH_LOSS || step.action() == Action.GIVE_UP;
+    }
+
+    /** Such a step stays in the plan until the node is forgotten. */
+    private boolean isGivenUp(Step step) {
+        return step.action() == Action.GIVE_UP && acceptedLosses.contains(step.group());
     }
 
     private static boolean has(RemovalPlan plan, Action action) {
@@ -183,8 +192,9 @@ public final class GoneNodes {
 
     private String command(RemovalPlan plan) {
         String losing = plan.steps().stream()
-                .filter(step -> step.action() == Action.FORCE_WITH_LOSS)
+                .filter(GoneNodes::isLoss)
                 .map(step -> String.valueOf(step.group()))
+                .distinct()
                 .collect(Collectors.joining(","));
         return "driftwood recover --gone " + names + " --force" + (losing.isEmpty() ? "" : " --accept-loss " + losing);
     }

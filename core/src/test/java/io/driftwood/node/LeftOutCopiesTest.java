@@ -11,6 +11,8 @@ import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.RemovalPlan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -55,6 +57,19 @@ class LeftOutCopiesTest {
         }
         assertEquals(3, member(placed().getFirst()).voters().size());
         keepers.forEach(this::assertKept);
+    }
+
+    @Test
+    void thePlanToRemoveItsNodeSaysWhatThatGivesUp() {
+        leaveOut();
+        cluster.kill(keepers.getFirst());
+        cluster.run(5000 * MS);
+        RemovalPlan plan =
+                RemovalPlan.read(Reader.of(recover("gone " + keepers.getFirst()).bytes()));
+        assertTrue(
+                plan.steps().stream()
+                        .anyMatch(step -> step.group() == shard && step.text().contains("CONFIRMED WRITES")),
+                plan::toString);
     }
 
     @Test

@@ -22,7 +22,9 @@ public record RemovalPlan(List<NodeEntry> nodes, List<Step> steps) {
         /** The group has a leader, which replaces the member (R3). */
         REPLACE(4),
         /** The group has a leader, and there is no node to replace the member. */
-        NEEDS_NODE(5);
+        NEEDS_NODE(5),
+        /** The node keeps writes that a forced recovery left out. It is forgotten only if an operator accepts their loss. */
+        GIVE_UP(6);
 
         private static final Codes<Action> CODES = Codes.of(Action.class);
 

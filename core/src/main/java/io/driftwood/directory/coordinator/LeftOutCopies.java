@@ -89,6 +89,12 @@ final class LeftOutCopies {
                 + ", where the shard can have no member until 'driftwood recover --give-up " + group.id() + "'.";
     }
 
+    static String costOfForgetting(LeftOutCopy copy) {
+        return "Node " + copy.node() + " keeps CONFIRMED WRITES to shard " + copy.shard()
+                + " that a forced recovery left out."
+                + " To forget the node gives them up: cycles then free what only they led to.";
+    }
+
     /** @param giveUp gives the operator's word to a process */
     static void giveUp(ShardEntry shard, NodeLiveness liveness, AdminRequest request, Consumer<Identity> giveUp) {
         List<Integer> nodes = keepers(shard, liveness);

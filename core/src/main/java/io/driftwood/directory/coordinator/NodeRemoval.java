@@ -112,6 +112,10 @@ public final class NodeRemoval {
                 if (gone.stream().noneMatch(node -> countsOn(group, node))) continue;
                 steps.add(liveness.leaderNode(group) != 0 ? ofLed(group) : ofLeaderless(group));
             }
+            for (var copy : map.lost().leftOut()) {
+                if (gone.contains(copy.node()))
+                    steps.add(new Step(copy.shard(), Action.GIVE_UP, LeftOutCopies.costOfForgetting(copy)));
+            }
         }
         return new RemovalPlan(
                 map.nodes().stream().filter(node -> gone.contains(node.id())).toList(), steps);
