@@ -215,6 +215,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
+| [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |

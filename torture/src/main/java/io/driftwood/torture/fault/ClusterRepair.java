@@ -133,7 +133,8 @@ public final class ClusterRepair {
     private static void forceOn(StatusPoller poller, Recorder recorder) {
         List<Integer> stuck = poller.await(_ -> true, 5_000)
                 .map(status -> status.shards().stream()
-                        .filter(shard -> shard.leader() == 0 && hasSilentMember(shard))
+                        .filter(shard ->
+                                shard.leader() == 0 && (hasSilentMember(shard) || awaitsSilentNode(shard, status)))
                         .map(ClusterStatus.Group::id)
                         .toList())
                 .orElse(List.of(0));
@@ -167,6 +168,13 @@ public final class ClusterRepair {
 
     private static boolean hasSilentMember(ClusterStatus.Group shard) {
         return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
+    }
+
+    /** One that the map has already moved it off is not among its members, though it may still have a vote. */
+    private static boolean awaitsSilentNode(ClusterStatus.Group shard, ClusterStatus status) {
+        return status.problems().stream()
+                .anyMatch(problem -> problem.startsWith("Shard " + shard.id() + " has no leader, and is waiting for")
+                        && problem.contains("recover --gone"));
     }
 
     static void command(StatusPoller poller, Recorder recorder, AdminCommand command, String arguments) {
