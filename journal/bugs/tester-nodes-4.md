@@ -10,8 +10,8 @@ for up to 210 ms each time.
 **Cause.** A slow disk was known only by its lag, and a quiet log has none. The node won the election, and was silent until its term was synced, which
 the voters did not wait for.
 
-**Fix.** A group is handed back only to a node that acknowledged its latest entry within 200 ms, the longest that a voter waits. Otherwise the leader times it
-again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120.
+**Fix.** A group is handed back only to a node that acknowledged its latest entry within 400 ms. That is two syncs, of the longest that a voter waits. Otherwise the leader times it
+again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120 ms a write. The second drew it at 200, and another found that such a node takes 241 to acknowledge.
 
 **Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
 

@@ -31,6 +31,7 @@ final class Reconfigurer {
     private long unsteadyNs;
     private long transferredNs;
     private int passedOver;
+    private long slowRoundTripNs;
 
     Reconfigurer(MemberContext member) {
         this.member = member;
@@ -175,22 +176,26 @@ final class Reconfigurer {
         if (!steady || preferred == null || !canLead(preferred)) return null;
         if (!placement.founders().isEmpty() || !isTooSlowToLead(preferred)) return preferred;
         passedOver++;
+        slowRoundTripNs = preferred.latestRoundTripNs();
         unsteadyNs = context.nowNs();
         leader.append(EntryTag.NO_OP, new byte[0], 0); // to time it again
         return null;
     }
 
-    /** It may keep up with a quiet log. But a new leader is silent for one sync, and no voter waits longer than this. */
+    /**
+     * It may keep up with a quiet log. But a new leader is silent for one sync, and no voter waits longer than half of this:
+     * an entry waits for the sync before it too.
+     */
     private boolean isTooSlowToLead(Progress progress) {
-        return progress.latestRoundTripNs() >= 2 * context.settings().electionNs() / 3;
+        return progress.latestRoundTripNs() >= 4 * context.settings().electionNs() / 3;
     }
 
     /** Why the group is not handed back, or nothing. One slow write is no reason to say so. */
     String problem(Leader leader) {
         Progress preferred = progressOn(leader, placed().getFirst());
-        if (passedOver < 2 || preferred == null || !isTooSlowToLead(preferred)) return "";
+        if (passedOver < 2 || preferred == null || !canLead(preferred)) return "";
         return "it keeps the lead, since node " + preferred.to().node() + " takes "
-                + preferred.latestRoundTripNs() / 1_000_000
+                + slowRoundTripNs / 1_000_000
                 + " ms to acknowledge a write. See to that node's disk and network";
     }
 }
