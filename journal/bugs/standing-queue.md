@@ -15,7 +15,7 @@ The 15 is while the queue of the 27 was draining. Each fault then added about 0.
 
 **Cause.** A turn at an object is a read, two rounds, the delivery of the decision and a round of claims: about four writes' time. Torture asks
 about 12 transactions a second of each bank's four accounts, and few can overlap. With writes of about 25 ms that is more than can be done one after another. The queue then grows to the length of
-the deadline, and the excess is refused. Turns are fair: of 1,516 in the simulator, 36 ended in a conflict.
+the deadline, and the excess is refused. Few turns are wasted: of 1,516 in the simulator, 36 ended in a conflict.
 
 The simulator has no machine to blame, and shows the same with one such bank and no fault. Each column is three seeds of 60 s, with 2,140 calls:
 

@@ -1,6 +1,6 @@
 # tester-core-1: one lost disk and a restart together stop a group until an operator speaks
 
-**Status.** Open, and kept on purpose. It is the price of [consensus-1](consensus-1.md), and no rule can avoid it without giving wrong answers.
+**Status.** Open, and kept on purpose. It is the price of [consensus-1](consensus-1.md), and a trade-off: while a write is confirmed by two disks, no rule can avoid it without a wrong answer when two disks go bad at once. That was checked independently.
 
 **Found by** a tester.
 

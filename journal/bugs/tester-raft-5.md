@@ -10,12 +10,12 @@ byte changed. `recover --gone` said that nothing confirmed could be lost, and th
 **Cause.** A torn record was taken for a crash's work, and the log was judged by the record before it.
 
 **Fix.** A power cut can leave the very same bytes, so this can't count as a lost disk, or power cuts would need an operator. But the node remembers
-it (`DoubtedEnd`), and until a copy has caught up it is no proof for `recover`, which says why. The write itself is on no disk that is left, and can't
+it (`DoubtedEnd`), and until a copy has caught up it is no proof for `recover`, which says why. If the missing node does come back, its copy is kept as [left out](recovery-2.md); the first fix replaced it, as a tester found by reading. The write itself is on no disk that is left, and can't
 be saved.
 
-**Tests.** `RefilledDiskTest.norDoesOneWhoseLastBatchIsDamagedWithItsRecord` fails without the fix; `butThatOneDoesOnceItHasCaughtUp` guards the other
+**Tests.** `RefilledDiskTest.norDoesOneWhoseLastBatchIsDamagedWithItsRecord` and `soTheCopyOfANodeThatComesBackWithThatBatchIsKept` fail without the fix; `butThatOneDoesOnceItHasCaughtUp` guards the other
 side. The simulator's operator in `lost-majority` used to accept no loss. It now accepts one for a group with such a copy, if the run did crash that disk in a write of the record or damage it, and for no other. After forcing such a directory, it says `--all-started`, as status asks; seed 138 failed for want of that. The
 checks of data are unchanged, so nothing may be lost even then.
 
 **Cost.** If a node is gone for good, and a power cut tears a survivor's last write, `recover --gone` needs `--accept-loss` though nothing is lost,
-and does all that a loss calls for. Format: a flag in a node's report, and an optional list at the end of the log's record of starts.
+and does all that a loss calls for. Format: a flag in a node's report and in a member's, and an optional list at the end of the log's record of starts.

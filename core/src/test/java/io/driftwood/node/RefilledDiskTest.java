@@ -126,6 +126,23 @@ class RefilledDiskTest {
         assertTrue(step.text().contains("last write to the disk of node 2"), step.text());
     }
 
+    /** R8. Its disk does not say that the entry was committed, and the recovery could not have found out. */
+    @Test
+    void soTheCopyOfANodeThatComesBackWithThatBatchIsKept() {
+        damageTheLastBatchOfN2();
+        cluster.start("n2");
+        cluster.start("n3");
+        cluster.run(5000 * MS);
+        assertTrue(cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
+                .ok());
+        cluster.run(5000 * MS);
+        force(SHARD);
+        cluster.run(5000 * MS);
+        cluster.start("n1");
+        cluster.run(5000 * MS);
+        assertTrue(member("n1").isLeftOut(), member("n1")::toString);
+    }
+
     @Test
     void butThatOneDoesOnceItHasCaughtUp() {
         damageTheLastBatchOfN2();

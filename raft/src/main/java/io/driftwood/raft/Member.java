@@ -425,7 +425,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.possibleMembers(),
                 placement(),
                 isUntouched ? List.of(identity().incarnation()) : log.refillingFor(),
-                isVouchedFor);
+                isVouchedFor,
+                log.isEndInDoubt(context.node()));
     }
 
     MemberStatus status() {

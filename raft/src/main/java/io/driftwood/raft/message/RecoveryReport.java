@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptSince none if its copy is whole. Otherwise incarnations since whose start the node has lost nothing, or
  *     {@link RaftLog#OLD_COPY}, or {@link RaftLog#markOfEpoch}
  * @param vouchedFor see {@link VouchMessage}
+ * @param endInDoubt see {@link RaftLog#isEndInDoubt}
  */
 public record RecoveryReport(
         Identity from,
@@ -32,7 +33,8 @@ public record RecoveryReport(
         List<Integer> possibleMembers,
         @Nullable GroupPlacement placement,
         List<Long> keptSince,
-        boolean vouchedFor) {
+        boolean vouchedFor,
+        boolean endInDoubt) {
     public static final Comparator<RecoveryReport> BY_LOG =
             Comparator.comparing(RecoveryReport::end, LogPosition.ORDER);
 
@@ -99,7 +101,7 @@ public record RecoveryReport(
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.list(keptSince, (each, to) -> to.i64(each)).bool(vouchedFor);
+        out.list(keptSince, (each, to) -> to.i64(each)).bool(vouchedFor).bool(endInDoubt);
     }
 
     static RecoveryReport read(RaftHeader header, Reader in) {
@@ -112,6 +114,7 @@ public record RecoveryReport(
                 in.list(Reader::i32),
                 GroupPlacement.readOptional(in),
                 in.list(Reader::i64),
+                in.bool(),
                 in.bool());
     }
 }

@@ -168,7 +168,8 @@ record RecoveryDecision(
 
     private Fork fork(Map<Integer, RecoveryReport> reports, boolean hasMetOtherPast) {
         long absent = witnesses(reports).stream()
-                .filter(node -> !reports.containsKey(node) || !reports.get(node).isWhole())
+                .map(reports::get)
+                .filter(report -> report == null || !report.isWhole() || report.endInDoubt())
                 .count();
         boolean hadEveryWitness = !best.isEmpty()
                 && !hasMetOtherPast
