@@ -201,6 +201,17 @@ class AbandonedReceivesTest {
 
     @Test
     void itGoesBackThoughItsShardIsAwayAsTheJvmExits() throws Exception {
+        assertEquals(List.of(1L), leftByAnExitInAnOutageOf(Duration.ofSeconds(8)));
+    }
+
+    @Test
+    @KnownBug("cut-off-exit")
+    void evenIfItIsAwayUntilTheJvmHasGone() throws Exception {
+        assertEquals(List.of(1L), leftByAnExitInAnOutageOf(PATIENCE.multipliedBy(2)));
+    }
+
+    /** The outage ends sooner if the JVM does. */
+    private static List<Long> leftByAnExitInAnOutageOf(Duration outage) throws Exception {
         try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
             Driftwood sender = cluster.connect();
             Scope scope = sender.scope(PATIENCE);
@@ -219,13 +230,13 @@ class AbandonedReceivesTest {
                 assertTrue(consumer.inputReader().lines().anyMatch("kept"::equals));
                 cluster.nodes().forEach(EmbeddedNode::kill);
                 consumer.getOutputStream().close();
-                Thread.sleep(8000);
+                consumer.waitFor(outage.toSeconds(), TimeUnit.SECONDS);
                 cluster.nodes().forEach(EmbeddedNode::start);
                 assertEquals(0, consumer.waitFor());
             } finally {
                 consumer.destroyForcibly();
             }
-            assertEquals(List.of(1L), drain(sender, "exiting"));
+            return drain(sender, "exiting");
         }
     }
 
