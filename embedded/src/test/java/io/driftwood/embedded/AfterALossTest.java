@@ -16,6 +16,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
@@ -27,6 +28,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +108,26 @@ class AfterALossTest {
         assertThrows(DriftwoodException.class, () -> scope.setLong(object, 0, 100));
         assertThrows(ExpiredException.class, () -> scope.getLong(object, 0));
         assertOneObject(running);
+    }
+
+    @Test
+    void aListThatWasLongerInTheLostTimeTakesNoWriteBeyondItsEnd() {
+        Schema schema = Schema.declare(running, Booking.class);
+        TypedScope before = schema.scope();
+        HeapList<Booking> list = Stream.iterate(0, number -> number + 1)
+                .map(number -> HeapList.open(schema, "list-" + number, Booking.class))
+                .filter(each -> Refs.shard(each.pageNear(each.add(before, new Booking(0, 0)))
+                                .id())
+                        == roots.id())
+                .findFirst()
+                .orElseThrow();
+
+        lose(() -> LongStream.range(1, 5).forEach(id -> list.add(before, new Booking(id, 0))));
+        forceAll();
+
+        TypedScope after = schema.scope();
+        assertThrows(IndexOutOfBoundsException.class, () -> list.set(after, 3, list.handle(after, 0)));
+        assertEquals(1, list.size(after));
     }
 
     private void assertOneObject(Driftwood mover) {

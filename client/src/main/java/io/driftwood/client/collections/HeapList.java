@@ -30,8 +30,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -60,10 +58,6 @@ public final class HeapList<T> implements AutoCloseable {
     private final Reopening<ListPages> opened;
     private final int pageSize;
 
-    // A list never shrinks, so each of these stays true.
-    private final AtomicLong knownSize;
-    private final AtomicInteger fullPages = new AtomicInteger();
-
     /** The first page that is not full, at the instant when it held {@code used}. */
     private record End(int page, int used) {}
 
@@ -75,15 +69,12 @@ public final class HeapList<T> implements AutoCloseable {
             opened = new Reopening<>(schema, name, locate.apply(scope), this::open, ListPages::close);
         }
         pageSize = pages(null).pageSize;
-        knownSize = new AtomicLong(pages(null).initialSize);
     }
 
     private ListPages open(TypedScope scope, Ref found) {
         View header = scope.raw().read(found);
         if (header.type() == Parts.LIST && header.bytesCount() > 0) ElementTypes.expect(header.getString(0), type);
-        ListPages pages = new ListPages(heap, header);
-        fullPages.accumulateAndGet((int) header.getLong(FULL_PAGES), Math::max);
-        return pages;
+        return new ListPages(heap, header);
     }
 
     private ListPages pages(@Nullable Context caller) {
@@ -310,7 +301,8 @@ public final class HeapList<T> implements AutoCloseable {
         if (end.used == 0 && end.page > 0) {
             // Only a hint, and true whenever it lands, so nobody waits for it.
             try (Scope scope = Parts.scopeFor(heap, caller)) {
-                var unused = scope.async().setLong(pages(caller).header(), FULL_PAGES, fullPages.get());
+                ListPages pages = pages(caller);
+                var unused = scope.async().setLong(pages.header(), FULL_PAGES, pages.fullPages.get());
             }
         }
         return end;
@@ -325,7 +317,7 @@ public final class HeapList<T> implements AutoCloseable {
         Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
         batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
         return Parts.decide(batch::commit, () -> {
-            knownSize.accumulateAndGet(indexOf(end) + 1, Math::max);
+            pages.knownSize.accumulateAndGet(indexOf(end) + 1, Math::max);
             return indexOf(end);
         });
     }
@@ -365,7 +357,8 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** The page that holds an index, made if need be. Allocate an element near it, and one request reads both. */
     public Ref pageNear(long index) {
-        if (!isInside(null, index)) Objects.checkIndex(index, knownSize.get());
+        if (!isInside(null, index))
+            Objects.checkIndex(index, pages(null).knownSize.get());
         return pages(null).make(null, pageNumber(index));
     }
 
@@ -386,11 +379,11 @@ public final class HeapList<T> implements AutoCloseable {
     private End end(TypedScope caller) {
         Scope scope = caller.raw();
         ListPages pages = pages(caller);
-        for (int number = fullPages.get(); number < MAX_PAGES; number = fullPages.get()) {
+        for (int number = pages.fullPages.get(); number < MAX_PAGES; number = pages.fullPages.get()) {
             Ref page = pages.find(caller, number);
             int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
             if (used < pageSize) return new End(number, used);
-            fullPages.accumulateAndGet(
+            pages.fullPages.accumulateAndGet(
                     Math.max(number + 1, (int) scope.getLong(pages.header(), FULL_PAGES)), Math::max);
         }
         return new End(MAX_PAGES, 0);
@@ -430,19 +423,22 @@ public final class HeapList<T> implements AutoCloseable {
 
     private void checkIndex(Context context, long index) {
         if (!isInside(context, index))
-            Objects.checkIndex(index, context instanceof TypedScope ? knownSize.get() : size(context));
+            Objects.checkIndex(
+                    index,
+                    context instanceof TypedScope ? pages(context).knownSize.get() : size(context));
     }
 
     private boolean isInside(@Nullable Context caller, long index) {
-        if (index >= 0 && index < knownSize.get()) return true;
+        if (index >= 0 && index < pages(caller).knownSize.get()) return true;
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
             return index >= 0 && index < learnSize(scope);
         }
     }
 
     private long learnSize(TypedScope scope) {
+        ListPages pages = pages(scope); // Before the read, so that a later program never learns of it.
         long size = indexOf(end(scope));
-        knownSize.accumulateAndGet(size, Math::max);
+        pages.knownSize.accumulateAndGet(size, Math::max);
         return size;
     }
 }

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,11 @@ final class ListPages implements AutoCloseable {
 
     final int pageSize;
     final long initialSize;
+
+    // A list shrinks only in a loss, which ends this program (H5). So each of these stays true.
+    final AtomicLong knownSize;
+    final AtomicInteger fullPages;
+
     private final Driftwood heap;
     private final Scope kept;
     private final Part header;
@@ -57,6 +64,8 @@ final class ListPages implements AutoCloseable {
         this.header = new Part(kept.keep(header.ref()), new AtomicReferenceArray<>(HEADER_FIELDS));
         this.pageSize = (int) header.getLong(PAGE_SIZE);
         this.initialSize = header.getLong(INITIAL_SIZE);
+        this.knownSize = new AtomicLong(initialSize);
+        this.fullPages = new AtomicInteger((int) header.getLong(FULL_PAGES));
     }
 
     private static boolean hasShape(View header) {
