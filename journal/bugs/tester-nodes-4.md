@@ -10,9 +10,9 @@ for up to 210 ms each time.
 **Cause.** A slow disk was known only by its lag, and a quiet log has none. The node won the election, and was silent until its term was synced, which
 the voters did not wait for.
 
-**Fix.** A group is handed back only to a node that acknowledged its latest entry within 400 ms. That is two syncs, of the longest that a voter waits. Otherwise the leader times it
-again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120 ms a write. The second drew it at 200, and another found that such a node takes 241 to acknowledge.
+**Fix.** A group is handed back only to a node that acknowledged its latest entry within 300 ms. That is two syncs of 150, and a voter waits 100 to 200, so a quicker node keeps the lead within a few tries. Otherwise the leader times it
+again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120 ms a write. The second drew it at 200, and another found that such a node takes 241 to acknowledge. The third drew it at 400, which let the bug back in at 190 ms a write.
 
 **Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
 
-**Cost.** Leaders are not balanced onto a node whose writes take over 200 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.
+**Cost.** Leaders are not balanced onto a node whose writes take over 150 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.

@@ -183,11 +183,11 @@ final class Reconfigurer {
     }
 
     /**
-     * It may keep up with a quiet log. But a new leader is silent for one sync, and no voter waits longer than half of this:
+     * It may keep up with a quiet log. But a new leader is silent for one sync, and a voter waits about half of this:
      * an entry waits for the sync before it too.
      */
     private boolean isTooSlowToLead(Progress progress) {
-        return progress.latestRoundTripNs() >= 4 * context.settings().electionNs() / 3;
+        return progress.latestRoundTripNs() >= context.settings().electionNs();
     }
 
     /** Why the group is not handed back, or nothing. One slow write is no reason to say so. */

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,13 +27,14 @@ class SlowElectionTest {
         }
     }
 
-    @Test
-    void aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick() {
+    @ParameterizedTest(name = "{0} ms")
+    @ValueSource(ints = {350, 500})
+    void aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick(int syncMs) {
         Cluster cluster = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
         cluster.place(0, 1, 2, 3);
         cluster.writing = false;
         cluster.run(1000);
-        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(500);
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(syncMs);
         cluster.node(1).pause(true);
         cluster.run(1000);
         cluster.node(1).pause(false);
