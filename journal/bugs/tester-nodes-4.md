@@ -15,4 +15,4 @@ again with an empty entry, and status names the node. The first fix drew the lin
 
 **Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
 
-**Cost.** Leaders are not balanced onto a node whose writes take over 150 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.
+**Cost.** Status does not name the node at every moment: about one sample in seven shows only that the cluster is not settled. Leaders are not balanced onto a node whose writes take over 150 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.
