@@ -136,6 +136,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-client-9](tester-client-9.md) | after an expiry, a read built a dropped index again | fixed |
 | [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
 | [tester-forced-5](tester-forced-5.md) | after a loss, a running program's list kept its old size | fixed |
+| [tester-forced-6](tester-forced-6.md) | after a loss, a list refused sets below its size | fixed |
 | [tester-gc-1](tester-gc-1.md) | reads of a shard whose log was stuck still stopped collection | fixed |
 | [tester-gc-2](tester-gc-2.md) | a cycle whose shards were all absent was kept for ever | fixed |
 | [tester-gc-3](tester-gc-3.md) | a shard with a very slow log kept garbage from being collected anywhere | fixed |

@@ -3,6 +3,8 @@ package io.driftwood.embedded;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -34,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -130,6 +133,42 @@ class AfterALossTest {
         assertEquals(1, list.size(after));
     }
 
+    /** Its header survives, and says that the first page is full. */
+    @Test
+    void aListWhoseFirstPageWentBackTakesWritesThere() {
+        Schema schema = Schema.declare(running, Booking.class);
+        TypedScope before = schema.scope();
+        Handle<Booking> booking = before.allocate(Place.onShard(healthyShard()), Booking.class, new Booking(1, 1));
+        before.setRoot("booking", booking);
+        HeapList<Booking> made = Stream.generate(() -> HeapList.create(schema, Booking.class, 0, 8))
+                .filter(each -> isHealthy(each.ref().homeShard()))
+                .filter(each -> each.pageNear(each.add(before, booking)).homeShard() == roots.id())
+                .findFirst()
+                .orElseThrow();
+        before.raw().setRoot("list", made.ref());
+
+        // An append that is called off still makes the second page, which so outlasts the loss.
+        assertThrows(
+                CancellationException.class,
+                () -> before.update(tx -> {
+                    LongStream.range(1, 9).forEach(index -> made.add(tx, booking));
+                    throw new CancellationException();
+                }));
+
+        lose(() -> {
+            LongStream.range(1, 9).forEach(index -> made.add(before, booking));
+            await(() -> before.raw().getLong(made.ref(), 2) == 1);
+        });
+        forceAll();
+
+        TypedScope after = schema.scope();
+        HeapList<Booking> list =
+                HeapList.open(schema, requireNonNull(after.raw().getRoot("list")), Booking.class);
+        assertNull(list.handle(after, 6));
+        list.set(after, 6, list.handle(after, 0));
+        assertEquals(new Booking(1, 1), list.get(after, 6));
+    }
+
     private void assertOneObject(Driftwood mover) {
         Scope scope = mover.scope();
         assertEquals(1, scope.getLong(requireNonNull(scope.getRoot("moved")), 0));
@@ -156,7 +195,11 @@ class AfterALossTest {
             await(() -> paused.silence().toMillis() > 3000);
             CompletableFuture<?> write = scope.async().setLong(object, 0, 100);
             resumed.complete(null);
-            assertThrows(CompletionException.class, write::join);
+            Throwable failure =
+                    assertThrows(CompletionException.class, write::join).getCause();
+            assertInstanceOf(ExpiredException.class, failure);
+            assertThrows(ExpiredException.class, () -> scope.getLong(object, 0));
+
             assertOneObject(paused);
         } finally {
             resumed.complete(null);
@@ -451,11 +494,15 @@ class AfterALossTest {
 
     private int healthyShard() {
         return cluster.status().shards().stream()
-                .filter(shard -> Arrays.stream(shard.nodes())
-                        .noneMatch(node -> Arrays.stream(roots.nodes()).anyMatch(lost -> lost == node)))
+                .map(ClusterStatus.Group::id)
+                .filter(this::isHealthy)
                 .findFirst()
-                .orElseThrow()
-                .id();
+                .orElseThrow();
+    }
+
+    private boolean isHealthy(int shard) {
+        return Arrays.stream(group(shard).nodes())
+                .noneMatch(node -> Arrays.stream(roots.nodes()).anyMatch(lost -> lost == node));
     }
 
     private ClusterStatus.Group group(int shard) {

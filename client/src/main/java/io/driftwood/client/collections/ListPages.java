@@ -124,8 +124,18 @@ final class ListPages implements AutoCloseable {
                 found = linkIfThereIsRoom(tx, parent.ref, field, page, fanOut);
                 if (found == null) found = follow(tx, parent.ref, field);
             }
+            if (found != null && page == 0 && fullPages.get() > 0 && heap.hasHadLoss()) growAgain(scope, found);
             return remember(parent, field, found, fanOut);
         }
+    }
+
+    /** A loss may have undone the first page's growth, and not the header's word that it is full, so no append will grow it. */
+    private void growAgain(Scope scope, Ref first) {
+        if (scope.read(first).refCount() >= pageSize) return;
+        Parts.reshape(() -> {
+            scope.grow(first, pageSize, 1, 0);
+            return first;
+        });
     }
 
     /** Were the transaction to see that it is missing, and then to write there, its own link would fail its validation. */
@@ -164,6 +174,7 @@ final class ListPages implements AutoCloseable {
 
     /** Learns every link, and returns how many objects the list itself is made of. */
     long findAll() {
+        reach(null, 0, false); // It may have to grow again.
         return findBelow(header, -1);
     }
 

@@ -90,7 +90,8 @@ final class AskedOperator {
 
     /** A directory that was forced on in such doubt runs no cycle until it is told this. Returns whether it still waits. */
     boolean sayAllStarted() {
-        if (!wasDirectoryInDoubt || !cluster.map().lost().awaited()) return false;
+        wasDirectoryInDoubt &= cluster.map().lost().awaited(); // One doubt excuses one wait.
+        if (!wasDirectoryInDoubt) return false;
         if (world.nowNs() >= nextLookNs) {
             waitAfresh();
             operator.ask(AdminCommand.RECOVER, "all-started force");

@@ -71,7 +71,9 @@ public final class LeaseCheck {
     /** H5. The command errs on this side when it can't prove that nothing is lost. */
     private static boolean isEvictedByRecovery(Call life, History history) {
         return history.of(LoadNames.WATCH, "recover").stream()
-                .filter(order -> order.note().contains("evicted"))
+                .filter(order -> order.result() == 1 && order.note().contains("evicted"))
+                // One that is told over a lease later must have been silent for that long, and needs no excuse here.
+                .filter(order -> life.end() - order.end() < LEASE_US)
                 .anyMatch(order -> life.start() < order.end() && order.start() < life.end());
     }
 
