@@ -211,6 +211,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
 | [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
+| [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [left-behind](left-behind.md) | a program that has gone can keep others from issuing tickets for a day | **open** |
 | [left-out-forgotten](left-out-forgotten.md) | a new coordinator ran cycles beside a left-out copy whose node was silent | fixed |

@@ -423,6 +423,7 @@ public final class Transaction {
 
     /** As {@link Scope#keep}: a handle of this attempt's own, so that the other's scope may close before the commit. */
     public Ref keep(Ref handle) {
+        if (isNew(handle)) return handle;
         engine.checkOwns(handle);
         return owner.copy(handle.owner, handle.id);
     }

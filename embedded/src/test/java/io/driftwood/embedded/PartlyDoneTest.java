@@ -101,4 +101,24 @@ class PartlyDoneTest {
             assertEquals(held, list.handle(scope, 0));
         }
     }
+
+    @Test
+    void aBodyThatCatchesTheFailureOfSetAllCommitsNoneOfIt(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Item.class);
+        try (TypedScope scope = schema.scope();
+                HeapList<Item> list = HeapList.create(schema, Item.class, 4, 2)) {
+            Handle<Item> held = scope.allocate(Item.class, new Item("held"));
+            Handle<Item> dropped;
+            try (TypedScope brief = schema.scope()) {
+                dropped = brief.allocate(Item.class, new Item("dropped"));
+            }
+            scope.update(tx -> {
+                assertThrows(ClosedException.class, () -> list.setAll(tx, 0, List.of(held, dropped)));
+                list.setAll(tx, 1, List.of(held, tx.create(new Item("new"))));
+            });
+            assertEquals(null, list.get(scope, 0));
+            assertEquals(held, list.handle(scope, 1));
+            assertEquals(new Item("new"), list.get(scope, 2));
+        }
+    }
 }

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.driftwood.node.Backup;
 import io.driftwood.node.DirectoryCopy;
 import io.driftwood.node.SavedCluster;
-import io.driftwood.platform.Loop;
+import io.driftwood.platform.StillLoop;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
@@ -27,7 +27,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Makes the data directories of a new cluster from a backup, which it only reads. See journal/restoring.md. */
@@ -104,7 +103,8 @@ public final class Restore {
         var disk = new ReadOnlyDisk(directory, Seal.measure(directory));
         try {
             return DirectoryCopy.read(
-                    directory.toString(), Storage.open(disk, new StillLoop(), StorageSettings.DEFAULT));
+                    directory.toString(),
+                    Storage.open(disk, new StillLoop(new SecureRandom()), StorageSettings.DEFAULT));
         } catch (StorageException e) {
             throw new StorageException(directory + ": " + e.getMessage(), e);
         }
@@ -183,24 +183,6 @@ public final class Restore {
     private static void delete(Path tree) throws IOException {
         try (Stream<Path> paths = Files.walk(tree)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
-        }
-    }
-
-    /** Runs nothing. */
-    private static final class StillLoop implements Loop {
-        private final RandomGenerator random = new SecureRandom();
-
-        @Override
-        public long nanoTime() {
-            return 0;
-        }
-
-        @Override
-        public void schedule(long delayNs, Runnable task) {}
-
-        @Override
-        public RandomGenerator random() {
-            return random;
         }
     }
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,10 +228,7 @@ public final class HeapList<T> implements AutoCloseable {
         checkIndex(context, from);
         checkIndex(context, from + elements.size() - 1);
         if (!(context instanceof TypedScope scope)) {
-            Parts.exclusively(context, () -> {
-                for (int i = 0; i < elements.size(); i++) set(context, from + i, elements.get(i));
-                return true;
-            });
+            Parts.transact(context, tx -> setAllIn(tx, from, elements));
             return;
         }
         for (int done = 0; done < elements.size(); ) {
@@ -246,6 +244,18 @@ public final class HeapList<T> implements AutoCloseable {
             }
             done += count;
         }
+    }
+
+    /** All that can fail comes first, since a body may catch the error and go on. */
+    private boolean setAllIn(TypedTransaction tx, long from, List<Handle<T>> elements) {
+        List<Ref> held =
+                elements.stream().map(each -> tx.raw().keep(each.ref())).toList();
+        List<Ref> pages = IntStream.rangeClosed(pageNumber(from), pageNumber(from + held.size() - 1))
+                .mapToObj(number -> pages(tx).make(tx, number))
+                .toList();
+        for (int i = 0; i < held.size(); i++)
+            tx.raw().setRef(pages.get(pageNumber(from + i) - pageNumber(from)), offset(from + i), held.get(i));
+        return true;
     }
 
     private void setInOnePage(TypedScope scope, long from, List<Handle<T>> elements) {

@@ -1,6 +1,7 @@
 package io.driftwood.simulator.disk;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.StillLoop;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
@@ -109,20 +110,7 @@ public final class SimulatedDisk {
 
     /** What a node would find if the power failed now, and no unsynced write was kept. It is for looking at: nothing that it writes is done. */
     public Storage inspect(StorageSettings settings) {
-        Loop stopped = new Loop() {
-            @Override
-            public long nanoTime() {
-                return 0;
-            }
-
-            @Override
-            public void schedule(long delayNs, Runnable task) {}
-
-            @Override
-            public RandomGenerator random() {
-                return random;
-            }
-        };
+        Loop stopped = new StillLoop(random);
         SimulatedDisk synced = copy();
         files.forEach((name, file) -> {
             if (file.wasEverSynced()) synced.files.put(name, file.syncedCopy());
