@@ -182,6 +182,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-10](tester-tools-10.md) | two processes with one address went unnoticed | fixed |
 | [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |
 | [tester-tools-12](tester-tools-12.md) | `recover --gone` gave up a left-out copy, and said that nothing could be lost | fixed |
+| [tester-tools-13](tester-tools-13.md) | `drain` said that a node with a left-out copy held nothing | fixed |
+| [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |

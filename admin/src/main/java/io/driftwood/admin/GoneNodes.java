@@ -146,10 +146,11 @@ public final class GoneNodes {
 
     /** Returns the cluster's objection, or empty. */
     private String forget(RemovalPlan plan) {
+        String accepted = has(plan, Action.GIVE_UP) ? " force" : "";
         try {
             for (NodeEntry node : plan.nodes())
-                out.println(new String(
-                        operator.ask(AdminCommand.FORGET, String.valueOf(node.id())), StandardCharsets.UTF_8));
+                out.println(
+                        new String(operator.ask(AdminCommand.FORGET, node.id() + accepted), StandardCharsets.UTF_8));
             return "";
         } catch (BadArgumentException refusal) {
             return String.valueOf(refusal.getMessage());

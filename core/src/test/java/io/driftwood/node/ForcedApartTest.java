@@ -92,7 +92,7 @@ class ForcedApartTest {
         cycles(cluster.coordinator());
         assertEquals(full, cluster.status().fullCycles());
         String problems = cluster.status().problems().toString();
-        assertTrue(problems.contains("No cycle runs") && problems.contains("forget"), problems);
+        assertTrue(problems.contains("No cycle runs") && problems.contains("recover --gone"), problems);
 
         if (comeBack) {
             cutOff.forEach(cluster::start);
@@ -108,7 +108,8 @@ class ForcedApartTest {
                             .ok());
             cluster.run(60_000 * MS);
             for (String address : cutOff)
-                assertTrue(cluster.command(AdminCommand.FORGET, address).ok());
+                assertTrue(
+                        cluster.command(AdminCommand.FORGET, address + " force").ok());
         }
         cluster.run(3000 * MS);
         cycles(cluster.coordinator());

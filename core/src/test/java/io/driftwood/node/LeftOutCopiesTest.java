@@ -11,6 +11,7 @@ import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RemovalPlan;
 import java.util.Arrays;
@@ -70,6 +71,21 @@ class LeftOutCopiesTest {
                 plan.steps().stream()
                         .anyMatch(step -> step.group() == shard && step.text().contains("CONFIRMED WRITES")),
                 plan::toString);
+    }
+
+    @Test
+    void itsNodeIsNeverDrainedNorForgottenUnasked() {
+        leaveOut();
+        String keeper = keepers.getFirst();
+        String draining = cluster.command(AdminCommand.DRAIN, keeper).text();
+        cluster.run(10_000 * MS);
+        cluster.kill(keeper);
+        cluster.run(10_000 * MS);
+        assertTrue(cluster.status().nodes().stream().noneMatch(node -> node.state() == NodeState.DRAINED));
+        assertTrue(draining.contains("CONFIRMED WRITES"), draining);
+        TestCluster.Answer answer = cluster.command(AdminCommand.FORGET, keeper);
+        assertTrue(!answer.ok() && answer.text().contains("CONFIRMED WRITES"), answer.text());
+        assertTrue(cluster.command(AdminCommand.FORGET, keeper + " force").ok());
     }
 
     @Test

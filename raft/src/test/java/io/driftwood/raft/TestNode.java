@@ -180,6 +180,11 @@ final class TestNode {
         return process == null ? null : process.replication.status(Cluster.GROUP);
     }
 
+    Member member() {
+        return (Member) Objects.requireNonNull(
+                Objects.requireNonNull(process).replication.group(Cluster.GROUP));
+    }
+
     void pause(boolean paused) {
         Boot target = process;
         if (target == null) return;

@@ -27,7 +27,10 @@ public enum AdminCommand {
     DRAIN(true),
     /** {@code NODE}: lets a drained node hold members again. */
     UNDRAIN(true),
-    /** {@code NODE}: takes a node that holds nothing off the map. If it is still running, it joins again. */
+    /**
+     * {@code NODE [force]}: takes a node that holds nothing off the map, or with {@code force} one that holds only copies
+     * which a forced recovery left out. If it is still running, it joins again.
+     */
     FORGET(true),
     /**
      * {@code SHARD [force]}, where shard 0 is the directory: takes a group that has lost its majority for good on with

@@ -110,6 +110,7 @@ final class AdminCommandHandler {
         }
         String answer = draining
                 ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
+                        + LeftOutCopies.keptOn(node.id(), state.map())
                 : "Node " + node.id() + " will take its share of shards again.";
         edit(request, map -> withDraining(map, node.id(), draining), () -> request.answerText(answer));
     }
@@ -132,12 +133,16 @@ final class AdminCommandHandler {
             return;
         }
         // Checked within the edit, because the map that it is applied to may be newer than the one here.
-        UnaryOperator<ClusterMap> forget = map -> liveness.isNeeded(id, map)
+        UnaryOperator<ClusterMap> forget = map -> (request.isForced()
+                        ? liveness.isNeeded(id, map)
+                        : !liveness.holdsNothing(id, map))
                 ? map
                 : map.withNodes(
                         map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
         edit(request, forget, () -> {
             if (state.map().node(id) == null) request.answerText("Node " + id + " is forgotten.");
+            else if (!liveness.isNeeded(id, state.map()))
+                request.refuse("Node " + id + " is not forgotten." + LeftOutCopies.keptOn(id, state.map()));
             else request.refuse("Node " + id + " still has members. Drain it, or wait until they have been replaced.");
         });
     }

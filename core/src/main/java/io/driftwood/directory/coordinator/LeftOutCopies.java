@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,16 @@ final class LeftOutCopies {
                     + " recovery is lost, unless a node that has it comes back.";
         return " The writes that an earlier forced recovery left out stay on " + StatusFormat.nodes(nodes)
                 + ", where the shard can have no member until 'driftwood recover --give-up " + group.id() + "'.";
+    }
+
+    /** What an operator who would retire the node must know, after a space; or nothing. */
+    static String keptOn(int node, ClusterMap map) {
+        return map.lost().leftOut().stream()
+                .filter(copy -> copy.node() == node)
+                .map(copy -> " It keeps CONFIRMED WRITES to shard " + copy.shard() + " that a forced recovery left out,"
+                        + " until 'driftwood recover --give-up " + copy.shard() + "', or once it has stopped,"
+                        + " 'driftwood recover --gone " + node + "'.")
+                .collect(Collectors.joining());
     }
 
     static String costOfForgetting(LeftOutCopy copy) {

@@ -113,7 +113,7 @@ final class ProblemList {
         for (LeftOutCopy copy : map.lost().leftOut()) {
             if (copy.shard() == group.id() && !liveness.isHeard(copy.node()))
                 add("No cycle runs: node " + copy.node() + ", which is silent, has writes to shard " + copy.shard()
-                        + " that a forced recovery left out. Start it, or give them up with 'driftwood forget "
+                        + " that a forced recovery left out. Start it, or give them up with 'driftwood recover --gone "
                         + copy.node() + "'.");
         }
     }
@@ -201,7 +201,7 @@ final class ProblemList {
         if (led.length > 0)
             return " Other nodes say that it still leads " + StatusFormat.list("shard", led)
                     + ", so look at the link between the two.";
-        if (node.state() == NodeState.DEAD && !liveness.isNeeded(node.id(), map))
+        if (node.state() == NodeState.DEAD && liveness.holdsNothing(node.id(), map))
             return " No group needs it now. If it is gone for good, 'driftwood forget " + node.id() + "' unlists it.";
         return "";
     }

@@ -1,0 +1,17 @@
+# tester-tools-14: status said that a recovery under disk version 4 had left out entries, which it could not know
+
+**Status.** Fixed.
+
+**Found by** a tester, on real processes.
+
+**How it showed.** A shard was forced on under disk version 4, with no loss. After the upgrade the missing disk returned. Status said that the
+recovery had left out its entries, which was false, and no cycle ran until they were given up.
+
+**Cause.** Version 4 did not record the end of the log that a recovery went on from. Its absence was read as "it went on from an earlier epoch".
+
+**Fix.** Status says that it can't tell, and the manual says how an operator can. The copy is still kept: one that the recovery did leave out looks
+the same once the leader has trimmed its log, and to delete that loses confirmed writes.
+
+**Tests.** `LeftOutTest.aCopyThatCannotBeComparedIsKeptAndSaysSo` fails without the fix.
+
+**Cost.** None. Cycles still wait for the operator in this case.
