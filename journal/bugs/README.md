@@ -192,6 +192,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-7](tester-tools-7.md) | the balancer placed a shard on a node that kept a left-out copy of it, and one restart then left it with two copies | fixed |
 | [tester-tools-8](tester-tools-8.md) | a second forced recovery of a shard with left-out copies never finished | fixed |
 | [tester-tools-9](tester-tools-9.md) | the only way back to left-out copies was a command that said that it deleted them | fixed |
+| [tester-types-4](tester-types-4.md) | two changes of a type passed `declare`, and stored objects could not be read | fixed |
 | [tester-witness-1](tester-witness-1.md) | after snapshots, a forced recovery let a running program be answered from the past | fixed |
 | [tester-witness-2](tester-witness-2.md) | a program that saw a forced recovery which snapshots then undid was never served and never expired | fixed |
 | [tester-types-1](tester-types-1.md) | after a loss, a record that had gained a field could no longer read its old objects | fixed |

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 final class TypeLines {
     private final List<Entry> entries;
     private final int recoveries;
+    private final int firstNew;
 
     /** The lines before this are from before a loss. Their objects may have fields that the lines have lost. */
     private final int firstWhole;
@@ -27,6 +28,7 @@ final class TypeLines {
     TypeLines(List<Entry> entries, int recoveries, int word) {
         this.entries = entries;
         this.recoveries = recoveries;
+        firstNew = entries.size();
         firstWhole = recoveries == 0 ? 0 : entries.lastIndexOf(Entry.SKIPPED);
         wasVouchedFor = entries.contains(Entry.vouching(recoveries));
         isVouching = word > 0 && !entries.contains(Entry.vouching(word));
@@ -78,6 +80,25 @@ final class TypeLines {
                 + ", ...) with the latest version of every record that had gained fields");
     }
 
+    /**
+     * Handles and collections name their type without its kind. So a sealed interface may have a record's name only if that record is
+     * one of its own. It is checked last, since one declaration may add both.
+     */
+    void checkNewNames() {
+        for (Entry added : entries.subList(firstNew, entries.size())) {
+            String name = added.isEnum() ? added.name().substring(Entry.ENUM.length()) : added.name();
+            int[] records = linesOf(entries, name);
+            int[] enums = linesOf(entries, Entry.ENUM + name);
+            if (records.length == 0 || enums.length == 0) continue;
+            if (entries.get(enums[enums.length - 1]).fields().contains(name)) continue;
+            throw entries.get(added.isEnum() ? records[0] : enums[0])
+                    .conflict(
+                            "one is a record, and the other a sealed interface or an enum. To grow a record into a sealed"
+                                    + " interface, keep it as one of that interface's records, marked @HeapName(\""
+                                    + name + "\")");
+        }
+    }
+
     /** Constants are stored by name, so only the last line gains any. An earlier one may show that a version is older than that. */
     void declareEnum(String name, List<String> constants) {
         int[] lines = linesOf(entries, name);
@@ -89,7 +110,7 @@ final class TypeLines {
         boolean isOlder = entries.get(last).fields().containsAll(constants)
                 && IntStream.of(lines)
                         .anyMatch(
-                                line -> constants.containsAll(entries.get(line).firstFields()));
+                                line -> constants.containsAll(entries.get(line).olderThanAnyOf(constants)));
         if (!isOlder) entries.set(last, entries.get(last).reconcileConstants(constants));
     }
 }

@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
@@ -43,7 +42,10 @@ final class TypeRegistry {
      */
     record Entry(String name, boolean isImmutable, int original, List<String> fields) {
         private static final String IMMUTABLE = "immutable ";
-        private static final String ENUM = "enum ";
+        static final String ENUM = "enum ";
+
+        /** Comes before the constants that one declaration added. No constant can have this name. */
+        private static final String NEXT_VERSION = "+";
 
         /** No class or enum has this name. */
         static final Entry SKIPPED = new Entry("", false, 0, List.of());
@@ -116,10 +118,6 @@ final class TypeRegistry {
             return new Entry(name, isImmutable, original, longer);
         }
 
-        List<String> firstFields() {
-            return fields.subList(0, original);
-        }
-
         boolean isSkipped() {
             return name.isEmpty();
         }
@@ -137,16 +135,32 @@ final class TypeRegistry {
 
         /** One of the two must be the other with constants added, in any order. */
         Entry reconcileConstants(List<String> declared) {
-            List<String> all =
-                    Stream.concat(fields.stream(), declared.stream()).distinct().toList();
-            // Only an older program may lack any, and that has all the first ones, and none that is new.
-            for (String needed : all.equals(fields) ? firstFields() : fields) {
+            List<String> added =
+                    declared.stream().filter(each -> !fields.contains(each)).toList();
+            for (String needed : added.isEmpty() ? olderThanAnyOf(declared) : constants(fields.size())) {
                 if (!declared.contains(needed))
                     throw conflict("its alternative " + needed
                             + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
                             + "\")");
             }
+            if (added.isEmpty()) return this;
+            List<String> all = new ArrayList<>(fields);
+            all.add(NEXT_VERSION);
+            all.addAll(added);
             return new Entry(name, false, original, all);
+        }
+
+        /** What even an older program must have: the first constants, and all that came in a version before one of its own. */
+        List<String> olderThanAnyOf(List<String> declared) {
+            int latest = declared.stream().mapToInt(fields::indexOf).reduce(0, Math::max);
+            return constants(Math.max(original, fields.subList(0, latest).lastIndexOf(NEXT_VERSION)));
+        }
+
+        private List<String> constants(int end) {
+            return fields.stream()
+                    .limit(end)
+                    .filter(each -> !each.equals(NEXT_VERSION))
+                    .toList();
         }
 
         private void checkField(int i, List<String> declared) {
@@ -171,9 +185,9 @@ final class TypeRegistry {
             return "mark the record @Retired(position = " + (i + 1) + ", field = \"" + fields.get(i) + "\")";
         }
 
-        private DeclarationException conflict(String how) {
+        DeclarationException conflict(String how) {
             return new DeclarationException(name + " conflicts with an earlier declaration: " + how
-                    + ". The heap has " + name + "(" + String.join(", ", fields)
+                    + ". The heap has " + name + "(" + String.join(", ", constants(fields.size()))
                     + ")");
         }
     }
@@ -192,6 +206,7 @@ final class TypeRegistry {
             for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
             for (Class<?> type : enums)
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
+            lines.checkNewNames();
         });
     }
 
