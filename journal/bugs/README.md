@@ -213,7 +213,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
-| [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
+| [free-slots](free-slots.md) | a heap that once held very many small objects held less with the advised disk | fixed |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [left-behind](left-behind.md) | a program that has gone can keep others from issuing tickets for a day | **open** |
@@ -233,7 +233,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [resealed-copy](resealed-copy.md) | a node that was started on an incomplete copy sealed it as complete | fixed |
 | [running-program-snapshot](running-program-snapshot.md) | a program that was left running while every node went back to a snapshot was answered from the past | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
-| [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stops cycles | **open** |
+| [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stopped cycles | fixed |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |

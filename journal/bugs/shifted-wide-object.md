@@ -1,16 +1,26 @@
-# shifted-wide-object: shifting the references of a very wide object often enough stops cycles
+# shifted-wide-object: shifting the references of a very wide object often enough stopped cycles
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** review.
 
 **How it showed.** An object has 200,000 references to other shards, and eleven writes each drop its first field before the queue of marks
-has drained. The shard gives the cycle up. At ten such writes a second, that could be every cycle. Nothing is lost.
+has drained. The shard gave the cycle up. At ten such writes a second, that could be every cycle. Nothing was lost.
 
-**Cause.** A scan may be half way through the object, so an edge that changes its field counts as cut.
+**Cause.** A scan could be half way through the object, so an edge that changed its field had to count as cut.
 
-**Fix.** Not made. Both traces could step back by the shift instead, but a before-image would need the same, and a slip frees live objects.
+**Fix.** Rule L7 in [collector.md](../../docs/collector.md). A trace copies a wide object's references at one instant, and follows the copy in pieces. So no
+edge can move to behind it, as was already so for narrow objects. `EdgeWriter` then spares the edges that `KeptRefs` finds anywhere in the new image, for a write, a
+commit and an abort alike. Stepping the scan back by the shift was not chosen, since steady writes could keep it from ever ending.
 
-**Tests.** `BeforeImageCostTest.soDoThoseThatDropTheFirst`, expected to fail.
+It is safe because an edge is spared only when it has been seen in the new image. So an edge is in its object at every instant until a barrier is told of it,
+and the copy, whenever it is taken, has it or comes after that. What the copy has and the object has since lost is a mark root, so G8 holds too.
 
-**Cost.** None.
+`KeptRefs` finds runs, not single references. An image that is shuffled counts as wholly replaced, since an exact set would add milliseconds to
+[a pause that is too long already](wide-barrier.md). Such writes, and those that do replace every reference, still come under promise 4's limit of two million unanswered marks.
+
+**Tests.** `BeforeImageCostTest.soDoThoseThatDropTheFirst` and the two after it, and `ShiftedEdgesTest`. `ShiftsUnderTracesTest` shifts an object under both traces, with
+transactions and failovers, and fails in all its 60 cases if the scan reads the object in place. So does `RewrittenEdgesTest`, which is unchanged.
+
+**Cost.** Format: disk version 6 and wire version 7, for a flag in each entry's first byte. Older entries are replayed as they were. Each of a leader's two traces holds
+up to 4 MiB of Java heap for the copy, and makes it at one go: 0.6 ms for the widest object, on a crowded machine.

@@ -17,4 +17,4 @@ the whole may grow, and allocations are refused while there is still room to log
 The case was run again on real processes, and the heap said that it was full and went on.
 
 **Cost.** Free slots are still never given back. In that run, after three shards had each held over two million objects, the heap was full at 18,117 objects
-of 2 KB, where its memory has room for about 30,000. Speed was not measured.
+of 2 KB, where its memory has room for about 30,000. Speed was not measured. [free-slots](free-slots.md) has since mended that.

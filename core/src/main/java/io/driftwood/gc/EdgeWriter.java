@@ -19,16 +19,16 @@ public final class EdgeWriter {
 
     private final Heap heap;
     private final SatbBarrier barrier;
-    private boolean isOldEntry;
+    private int entryVersion = Integer.MAX_VALUE;
 
     public EdgeWriter(Heap heap, SatbBarrier barrier) {
         this.heap = heap;
         this.barrier = barrier;
     }
 
-    /** In an entry from disk version 4, a wide object that loses any field loses all its edges. It must be replayed so. */
-    public void beginEntry(boolean isOld) {
-        isOldEntry = isOld;
+    /** Older versions of the disk's format told the barrier of more of a wide object's edges, and must be replayed so. */
+    public void beginEntry(int diskVersion) {
+        entryVersion = diskVersion;
     }
 
     public void setRef(int slot, int field, long ref) {
@@ -64,11 +64,15 @@ public final class EdgeWriter {
     public void spend(int beforeImage, long object) {
         int shared = heap.contains(object) ? refCount(Refs.slot(object)) : 0;
         int had = refCount(beforeImage);
+        KeptRefs kept =
+                followsShifts(had) ? new KeptRefs(field -> heap.getRef(Refs.slot(object), field), shared, had) : null;
         for (int field = barrier.watches(beforeImage) ? had - 1 : -1; field >= 0; field--) {
             long ref = heap.getRef(beforeImage, field);
             // After an abort the others are in an object that the mark may have passed. This one has been there all
             // along.
-            boolean stays = field < shared && heap.getRef(Refs.slot(object), field) == ref;
+            boolean stays = kept != null
+                    ? kept.has(field, ref)
+                    : field < shared && heap.getRef(Refs.slot(object), field) == ref;
             // G8: a local one may have been marked from here alone, and a mark that came for it since was not logged.
             if (!stays || heap.isLocal(ref)) barrier.onDelete(beforeImage, had, ref);
         }
@@ -84,19 +88,31 @@ public final class EdgeWriter {
         if (!barrier.watches(slot)) return;
         int had = refCount(slot);
         int has = ObjectLayout.refs(Bytes.i64(image, at));
+        if (followsShifts(had)) {
+            KeptRefs kept = new KeptRefs(field -> Bytes.i64(image, at + ObjectLayout.refOffset(field)), has, had);
+            for (int field = had - 1; field >= 0; field--) {
+                long ref = heap.getRef(slot, field);
+                if (!kept.has(field, ref)) barrier.onDelete(slot, had, ref);
+            }
+            return;
+        }
         boolean isWide = Tracer.scansInPieces(had);
-        // A scan may be half way through it. Once it was narrow, its edges could shift to behind that point.
-        if (isWide && has < had && (isOldEntry || !Tracer.scansInPieces(has))) {
+        if (isWide && has < had && (entryVersion < 5 || !Tracer.scansInPieces(has))) {
             cutAll(slot);
             return;
         }
-        // A narrow object is scanned at one go, so its edges may shift, as a table's do when an entry comes or goes.
+        // A table's edges shift when an entry comes or goes.
         int shift = isWide ? 0 : has - had;
         for (int field = had - 1; field >= 0; field--) {
             long ref = heap.getRef(slot, field);
             if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift))
                 barrier.onDelete(slot, had, ref);
         }
+    }
+
+    /** L7: a trace reads all of an object's fields at one instant, so an edge can't move to behind it. */
+    private boolean followsShifts(int refs) {
+        return Tracer.scansInPieces(refs) && entryVersion >= 6;
     }
 
     private int refCount(int slot) {

@@ -3,8 +3,11 @@ package io.driftwood.gc;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.ScanBatch;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
+import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,7 @@ public final class Tracer {
     /** Objects are fetched this many at a time, so that their cache misses overlap. */
     private static final int BATCH = 64;
 
-    /** An object with more references than this is scanned a piece at a time. No table is, since its entries shift. */
+    /** An object with more references than this is scanned a piece at a time, from a copy. No table is. */
     private static final int PIECE = TableLayout.MAX_ENTRIES + 1;
 
     /** What it counts as, in objects and references, to take one word of roots. */
@@ -27,6 +30,8 @@ public final class Tracer {
 
     /** The search for a batch in the backlog passes over so many slots at most, and counts as a batch's work. */
     private static final int SEARCH_SLOTS = 1 << 14;
+
+    private static final int MAX_IDLE_COPY_BYTES = 16 << 10;
 
     private static final int ALL_TAKEN = Integer.MAX_VALUE;
 
@@ -72,8 +77,10 @@ public final class Tracer {
     /** Q2: pre-outage garbage is a root of every partial cycle, and its stale edges must not keep the slots' new objects. */
     private boolean scansGarbage;
 
-    private int wideSlot = -1;
-    private int wideField;
+    /** The references that the wide object which is being scanned had at the start, and how far it has got. */
+    private final Writer wideRefs = new Writer();
+
+    private int wideAt;
 
     public Tracer(Heap heap, Policy policy) {
         this.heap = heap;
@@ -95,7 +102,7 @@ public final class Tracer {
         sawWhite = false;
         backlogCursor = 0;
         depth = 0;
-        wideSlot = -1;
+        dropWide();
     }
 
     public void setScansGarbage(boolean scans) {
@@ -113,7 +120,7 @@ public final class Tracer {
     }
 
     public boolean hasGrey() {
-        return depth > 0 || wideSlot >= 0 || backlogCursor >= 0;
+        return depth > 0 || isInWide() || backlogCursor >= 0;
     }
 
     /** Whether it has turned out that every object is a root. */
@@ -156,7 +163,8 @@ public final class Tracer {
         for (; budget > 0 && takenWords < wordsAtStart; budget -= WORK_PER_WORD) takeRoots(takenWords++);
         if (pins != null || takenWords < wordsAtStart) return;
         takenWords = ALL_TAKEN;
-        while (budget > 0 && hasGrey()) budget -= wideSlot >= 0 ? scanWide(budget) : scanBatch(budget);
+        while (budget > 0 && hasGrey()) budget -= isInWide() ? scanWide(budget) : scanBatch(budget);
+        if (!hasGrey()) dropWide();
     }
 
     /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
@@ -187,11 +195,12 @@ public final class Tracer {
         for (int i = 0; i < count; i++) {
             int refs = fetched.refCount(i);
             if (!scansInPieces(refs)) {
-                gather(i, 0, refs);
+                gather(i, refs);
                 work += refs;
-            } else if (wideSlot < 0) {
-                wideSlot = batch[i];
-                wideField = 0;
+            } else if (!isInWide()) {
+                // L7: between two pieces a write could shift an edge to behind the scan, and tell no barrier.
+                heap.copy(batch[i], ObjectLayout.refOffset(0), Long.BYTES * refs, wideRefs.truncate(0));
+                wideAt = 0;
             } else {
                 postpone(batch[i]);
             }
@@ -219,22 +228,26 @@ public final class Tracer {
         return count;
     }
 
-    /** The object may have moved or changed shape since the last piece. What it lost has been through the barrier. */
-    private int scanWide(int budget) {
-        int from = wideField;
-        batch[0] = wideSlot;
-        fetched.fetch(batch, 1);
-        int refs = fetched.refCount(0);
-        wideField = Math.min(refs, from + Math.min(PIECE, budget));
-        gather(0, from, wideField);
-        followEdges();
-        if (wideField == refs) wideSlot = -1;
-        return Math.max(1, wideField - from);
+    private boolean isInWide() {
+        return wideAt < wideRefs.length();
     }
 
-    private void gather(int index, int from, int to) {
-        if (edgeCount + to - from > edges.length) followEdges();
-        for (int field = from; field < to; field++) edges[edgeCount++] = fetched.ref(index, field);
+    private void dropWide() {
+        wideRefs.reset(MAX_IDLE_COPY_BYTES);
+        wideAt = 0;
+    }
+
+    /** G8: an edge that the object has lost since it was copied has been through the barrier. */
+    private int scanWide(int budget) {
+        int count = Math.min((wideRefs.length() - wideAt) / Long.BYTES, Math.min(PIECE, budget));
+        for (; edgeCount < count; wideAt += Long.BYTES) edges[edgeCount++] = Bytes.i64(wideRefs.array(), wideAt);
+        followEdges();
+        return count;
+    }
+
+    private void gather(int index, int refs) {
+        if (edgeCount + refs > edges.length) followEdges();
+        for (int field = 0; field < refs; field++) edges[edgeCount++] = fetched.ref(index, field);
     }
 
     /**
@@ -271,6 +284,6 @@ public final class Tracer {
     }
 
     public long residentBytes() {
-        return marked.sizeBytes() + backlog.sizeBytes();
+        return marked.sizeBytes() + backlog.sizeBytes() + wideRefs.length();
     }
 }

@@ -24,6 +24,12 @@ public final class Bitmap {
     /** The array that each chunk may be changed in. If the chunk is another, it has to be copied here first. */
     private long[][] owned = {};
 
+    /** The bits of a word that come before this one. */
+    static long below(int word, int bit) {
+        long count = bit - 64L * word;
+        return count <= 0 ? 0 : count >= 64 ? -1 : (1L << count) - 1;
+    }
+
     public boolean get(int bit) {
         return (word(bit >>> 6) & 1L << bit) != 0;
     }

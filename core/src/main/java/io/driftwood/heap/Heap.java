@@ -22,6 +22,9 @@ public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 48 << 10;
     private static final int LARGE_BYTES = 256;
 
+    /** In a checkpoint, a flag beside the epoch. */
+    private static final int SHARES_GENERATIONS = 0x80;
+
     /** So many reference fields come into the cache with the header. */
     private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
 
@@ -232,8 +235,11 @@ public final class Heap {
 
     /** Makes a blank object. */
     public long create() {
+        int lastWord = slots.cursorWord();
         int slot = slots.nextFree();
         beforeChange(slot);
+        // H6: a member that has loaded a checkpoint knows only the highest generation of these free slots.
+        if (slot >>> 6 != lastWord && slots.sharesGenerations) slots.level(slot >>> 6);
         allocated++;
         return Refs.of(shard, slot, slots.occupy(slot, epoch));
     }
@@ -332,6 +338,11 @@ public final class Heap {
         epoch = newEpoch;
     }
 
+    /** H6, from now on. Every member must call it at the same place in the log. */
+    public void shareGenerations() {
+        slots.sharesGenerations = true;
+    }
+
     public int objects() {
         return slots.liveCount();
     }
@@ -352,9 +363,9 @@ public final class Heap {
                 + extraBytes;
     }
 
-    /** What a checkpoint has besides {@link #bytes}. A slot is never given back, since it remembers its generation (H1). */
+    /** What a checkpoint has besides {@link #bytes}. A slot is never given back, since it has a generation (H1, H6). */
     public long freeSlotBytes() {
-        return (long) Slots.BYTES * (slots.end() - slots.liveCount());
+        return slots.freeBytes();
     }
 
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
@@ -407,11 +418,14 @@ public final class Heap {
 
     /** What a checkpoint needs before any slot. */
     public void writeHead(Writer out) {
-        slots.writeHead(out.u8(epoch).i64(allocated));
+        slots.writeHead(out.u8(epoch | (slots.sharesGenerations ? SHARES_GENERATIONS : 0))
+                .i64(allocated));
     }
 
     public void readHead(Reader in) {
-        epoch = in.u8();
+        int first = in.u8();
+        epoch = first & ~SHARES_GENERATIONS;
+        slots.sharesGenerations = first != epoch;
         allocated = in.i64();
         slots.readHead(in);
     }
@@ -423,10 +437,20 @@ public final class Heap {
         if ((entry & Slots.LIVE) != 0) copyImage(slot, out);
     }
 
+    /** Every slot, at one go. The bytes are the same on members that have applied the same entries. */
+    public void writeSlots(Writer out) {
+        new HeapSnapshot(this, slots).write(out, Integer.MAX_VALUE - out.length());
+    }
+
+    /** Reads one slot, or the free ones of a word. */
     public void readSlot(Reader in) {
         int slot = in.i32();
+        if (slot < 0) {
+            slots.readShared(~slot, in);
+            return;
+        }
         long entry = in.i32() & Slots.REPLICATED;
-        if (slot < 0 || slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
+        if (slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
         slots.restore(slot, entry);
         if ((entry & Slots.LIVE) != 0) replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
     }
@@ -439,7 +463,7 @@ public final class Heap {
     /** Starts a snapshot of every slot as it is now, in place of any other. */
     public HeapSnapshot beginSnapshot() {
         if (snapshot != null) snapshot.abandon();
-        snapshot = new HeapSnapshot(this);
+        snapshot = new HeapSnapshot(this, slots);
         return snapshot;
     }
 

@@ -16,7 +16,13 @@ public final class HeapSnapshot {
     private static final int MAX_WAITING_WORD_BYTES = 8 << 20;
 
     private final Heap heap;
+    private final Slots slots;
     private final int end;
+
+    // H6, as it stood at the snapshot's instant.
+    private final boolean sharesGenerations;
+    private final int unsharedWord;
+
     private final Bitmap savedEarly = new Bitmap();
     private final CopyOnWriteBuffer copies = new CopyOnWriteBuffer();
     private final long[] ahead = new long[64];
@@ -24,12 +30,18 @@ public final class HeapSnapshot {
     private long wordBytes;
     private int cursor;
 
-    HeapSnapshot(Heap heap) {
+    HeapSnapshot(Heap heap, Slots slots) {
         this.heap = heap;
-        this.end = heap.slotCount();
+        this.slots = slots;
+        this.end = slots.end();
+        this.sharesGenerations = slots.sharesGenerations;
+        this.unsharedWord = slots.cursorWord();
     }
 
     void save(int slot) {
+        // H6: to use one slot may raise the generations of the word's others, even if that one is newer than the
+        // snapshot.
+        if (unwrittenFree(slot >>> 6) != 0) writeFree(slot >>> 6, copies.next());
         if (!isUnwritten(slot)) return;
         savedEarly.set(slot);
         writeAsItWas(slot, copies.next());
@@ -58,6 +70,20 @@ public final class HeapSnapshot {
         return slot >= cursor && slot < end && !savedEarly.get(slot);
     }
 
+    /** These were free at the start too, since a slot is written before it is freed. */
+    private long unwrittenFree(int word) {
+        long unpassed = Bitmap.below(word, end) & ~Bitmap.below(word, cursor);
+        return unpassed == 0 ? 0 : unpassed & slots.freeIn(word) & ~savedEarly.word(word);
+    }
+
+    private void writeFree(int word, Writer out) {
+        long bits = unwrittenFree(word);
+        if (bits == 0) return;
+        savedEarly.setWord(word, savedEarly.word(word) | bits);
+        if (sharesGenerations && word != unsharedWord && Long.bitCount(bits) > 1) slots.writeShared(word, bits, out);
+        else for (; bits != 0; bits &= bits - 1) heap.writeSlot(64 * word + Long.numberOfTrailingZeros(bits), out);
+    }
+
     private void writeAsItWas(int slot, Writer out) {
         int imageAt = out.length() + 2 * Integer.BYTES;
         heap.writeSlot(slot, out);
@@ -75,8 +101,13 @@ public final class HeapSnapshot {
             savedEarly.set(words.firstKey());
             writeAsItWas(words.firstKey(), out);
         }
-        for (; cursor < end && out.length() < stop; cursor++) {
-            if (cursor % ahead.length == 0) fetchAhead();
+        // Free slots take next to no bytes, but as long as others.
+        long last = Math.min(end, cursor + 64L + targetBytes / Slots.BYTES);
+        for (; cursor < last && out.length() < stop; cursor++) {
+            if (cursor % ahead.length == 0) {
+                fetchAhead();
+                writeFree(cursor >>> 6, out);
+            }
             if (!savedEarly.get(cursor)) writeAsItWas(cursor, out);
         }
         if (cursor < end || copies.bytes() > 0) return true;

@@ -16,6 +16,10 @@ import java.util.Arrays;
  * </pre>
  *
  * Which slot is given out next depends only on replicated state, so every member makes the same references.
+ *
+ * <p>H6. The free slots of a word of 64 <em>share</em> the highest of their generations, so a checkpoint needs only that
+ * one. Members may differ in the others, and so all are raised to it before any is used: as the cursor enters the word.
+ * The word that the cursor is in shares nothing, or an object that came and went there would age the other 63 slots.
  */
 final class Slots {
     static final int BYTES = 8;
@@ -29,6 +33,7 @@ final class Slots {
 
     private static final long LAST_COUNT = (1 << Refs.COUNT_BITS) - 1;
     private static final int CHUNK_BITS = 13;
+    private static final int SHARED_WORD_BYTES = 16;
 
     final Bitmap live = new Bitmap();
 
@@ -40,6 +45,9 @@ final class Slots {
     private int cursor;
     private int liveCount;
     private int retiredCount;
+
+    /** Not until the first entry of disk version 6. An older one must give the references that it gave then. */
+    boolean sharesGenerations;
 
     /** One past the highest slot ever used. */
     int end() {
@@ -65,6 +73,52 @@ final class Slots {
     private long address(int slot) {
         if (slot < 0 || slot >= end) throw new HeapAccessException("slot", slot, end);
         return chunks[slot >>> CHUNK_BITS] + (long) BYTES * (slot & (1 << CHUNK_BITS) - 1);
+    }
+
+    /** The slots of a word that may be used next. */
+    long freeIn(int word) {
+        return ~(live.word(word) | retired.word(word)) & Bitmap.below(word, end);
+    }
+
+    int cursorWord() {
+        return cursor >>> 6;
+    }
+
+    long highestGeneration(int word, long bits) {
+        long highest = 0;
+        for (; bits != 0; bits &= bits - 1)
+            highest = Math.max(highest, get(64 * word + Long.numberOfTrailingZeros(bits)));
+        return highest;
+    }
+
+    /** H1 holds, since a free slot's generation only rises, and no higher than that of one which is not retired. */
+    void level(int word) {
+        setGenerations(word, freeIn(word), highestGeneration(word, freeIn(word)));
+    }
+
+    private void setGenerations(int word, long bits, long generation) {
+        for (; bits != 0; bits &= bits - 1) put(64 * word + Long.numberOfTrailingZeros(bits), generation);
+    }
+
+    /** {@code ~word:i32 generation:i32 slots:i64} */
+    void writeShared(int word, long bits, Writer out) {
+        out.i32(~word).i32((int) highestGeneration(word, bits)).i64(bits);
+    }
+
+    void readShared(int word, Reader in) {
+        long generation = in.i32();
+        long bits = in.i64();
+        boolean isUsable = (generation & ~GENERATION) == 0 && (generation & LAST_COUNT) != LAST_COUNT;
+        if (!isUsable || word > end >>> 6 || (bits & ~freeIn(word)) != 0)
+            throw new MalformedException("bad free slots in word " + word);
+        setGenerations(word, bits, generation);
+    }
+
+    /** The most that a checkpoint has for the slots that hold nothing. */
+    long freeBytes() {
+        long singlyBytes = (long) BYTES * (end - liveCount);
+        if (!sharesGenerations) return singlyBytes;
+        return Math.min(singlyBytes, (long) SHARED_WORD_BYTES * (end / 64) + BYTES * (64L + retiredCount));
     }
 
     /** Next fit. It goes round again only when an eighth of the table is free, which keeps searches short. */

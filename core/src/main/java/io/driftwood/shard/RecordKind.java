@@ -7,7 +7,7 @@ import io.driftwood.wire.Reader;
 /**
  * What a shard's log entries are made of. An entry is {@code epoch:u8 clockMs:i64 limitBytes:i64} and then records,
  * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on. The epoch's byte
- * also has {@link #SINCE_VERSION_5}.
+ * also has {@link #SINCE_VERSION_5} and {@link #SINCE_VERSION_6}.
  */
 enum RecordKind implements Coded {
     /** {@code program:i32} and the body of a WRITE frame. */
@@ -32,6 +32,8 @@ enum RecordKind implements Coded {
 
     /** Set in the first byte of every entry that was made since that version of the disk's format. */
     static final int SINCE_VERSION_5 = 0x80;
+
+    static final int SINCE_VERSION_6 = 0x40;
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -358,7 +358,7 @@ public final class Shard implements StateMachine {
         Writer all = new Writer();
         state.head().moveTo(all, Integer.MAX_VALUE);
         for (ReplySnapshot replies = state.sessions.shareReplies(); !replies.isEmpty(); ) replies.write(all, 0);
-        for (int slot = 0; slot < state.heap.slotCount(); slot++) state.heap.writeSlot(slot, all);
+        state.heap.writeSlots(all);
         return state.entries << 32 | Arrays.hashCode(all.toArray()) & 0xFFFFFFFFL;
     }
 }

@@ -62,9 +62,11 @@ final class ShardState implements RootProvider {
         observer.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
         int first = entry.u8();
-        int epoch = first & ~RecordKind.SINCE_VERSION_5;
+        int epoch = first & ~(RecordKind.SINCE_VERSION_5 | RecordKind.SINCE_VERSION_6);
         isOldEntry = first == epoch;
-        collector.edges().beginEntry(isOldEntry);
+        int diskVersion = (first & RecordKind.SINCE_VERSION_6) != 0 ? 6 : isOldEntry ? 4 : 5;
+        collector.edges().beginEntry(diskVersion);
+        if (diskVersion >= 6) heap.shareGenerations();
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);
             collector.giveUpCycle();

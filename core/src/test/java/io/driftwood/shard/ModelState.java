@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the {@link ShardModel} knows, in ordinary collections of values that never change. */
@@ -62,8 +63,20 @@ final class ModelState {
             return end - live.cardinality() > end / 8 ? live.nextClearBit(0) : end;
         }
 
-        long nextRefAt(int slot) {
-            return Refs.of(Rig.SHARD, slot, slot < generations.size() ? generations.get(slot) + 1 : 1);
+        /** H6: as the cursor enters a word, its free slots all take the highest generation among them. */
+        long take(BitSet live) {
+            int slot = next(live);
+            if (slot == generations.size()) generations.add(0);
+            if (slot / 64 != cursor / 64) {
+                int[] free = IntStream.range(slot / 64 * 64, Math.min(generations.size(), slot / 64 * 64 + 64))
+                        .filter(each -> !live.get(each))
+                        .toArray();
+                int highest = IntStream.of(free).map(generations::get).max().orElseThrow();
+                for (int each : free) generations.set(each, highest);
+            }
+            cursor = slot;
+            generations.set(slot, generations.get(slot) + 1);
+            return Refs.of(Rig.SHARD, slot, generations.get(slot));
         }
     }
 
@@ -101,10 +114,7 @@ final class ModelState {
 
     long create() {
         charge(8 + ObjectLayout.BLANK_BYTES);
-        slots.cursor = slots.next(liveSlots);
-        long ref = slots.nextRefAt(slots.cursor);
-        if (slots.cursor == slots.generations.size()) slots.generations.add(0);
-        slots.generations.set(slots.cursor, Refs.generation(ref));
+        long ref = slots.take(liveSlots);
         liveSlots.set(slots.cursor);
         objects.put(ref, ModelObject.empty(ObjectLayout.BLANK, 0, 0));
         return ref;
