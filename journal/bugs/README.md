@@ -223,6 +223,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
+| [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |
@@ -237,6 +238,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
+| [stale-laggard](stale-laggard.md) | a new leader resent all that a voter had lacked long before | fixed |
 | [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |
 | [standing-queue](standing-queue.md) | when writes are slow, transactions on a few shared objects queue until their deadline | **open** |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |

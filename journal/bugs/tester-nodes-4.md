@@ -13,6 +13,11 @@ the voters did not wait for.
 **Fix.** A group is handed back only to a node that acknowledged its latest entry within 300 ms. That is two syncs of 150, and a voter waits 100 to 200, so a quicker node keeps the lead within a few tries. Otherwise the leader times it
 again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120 ms a write. The second drew it at 200, and another found that such a node takes 241 to acknowledge. The third drew it at 400, which let the bug back in at 190 ms a write.
 
-**Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
+Status at first missed the node in one sample of seven, since it left out one that was behind, as this is while it is being timed. It also went on to blame the next preferred node.
 
-**Cost.** Status does not name the node at every moment: about one sample in seven shows only that the cluster is not settled. Leaders are not balanced onto a node whose writes take over 150 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.
+To remember failed hand-overs instead was considered, and not built. It would need no line, but it learns only by failing, and learns that the disk is quick again only by risking
+another failure. Each stalls reads, and the test allows none. Each voter that may lead next would also have to learn for itself.
+
+**Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix. `HandOverTest` has what status says.
+
+**Cost.** Leaders are not balanced onto a node whose writes take over 150 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
@@ -22,6 +23,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.WatchMessage;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +64,19 @@ class BudgetTest {
         rig.settle();
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
+    }
+
+    @Test
+    void probesOfALogThatIsStuckDoNotPileUp() {
+        var probe = new GcCommand.Open(ExpiredPrograms.NONE);
+        for (int i = 0; i < 20_000; i++) rig.leader.gcCommandHandler().command(probe, 0, _ -> {});
+        assertTrue(usage(Use.READS).bytes() + usage(Use.PROPOSALS).bytes() < 16 << 10);
+
+        rig.settle();
+        List<ShardGcStatus> answers = new ArrayList<>();
+        rig.leader.gcCommandHandler().command(probe, 0, answers::add);
+        rig.settle();
+        assertEquals(1, answers.size());
     }
 
     @Test

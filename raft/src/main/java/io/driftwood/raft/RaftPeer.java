@@ -40,8 +40,9 @@ final class RaftPeer implements Consensus.Output {
     private final Reader admitted = new Reader();
     private final ReadIndexMessage readIndex = new ReadIndexMessage();
     private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
-    /** A voter that has asked to lead a term, and whose log is a prefix of this one's. */
-    private record Laggard(Identity voter, long term, long lastIndex) {}
+
+    /** A voter that has asked to lead a term, and whose log was then a prefix of this one's. */
+    private record Laggard(Identity voter, long term, long lastIndex, long askedNs) {}
 
     private @Nullable Laggard laggard;
     private boolean grantedPreVote;
@@ -76,8 +77,9 @@ final class RaftPeer implements Consensus.Output {
     /** For a new leader: where another's log probably ends. A right guess saves a rejection's round trip. */
     long likelyLastIndex(Identity other) {
         Laggard known = laggard;
-        boolean isKnown = known != null && known.voter.equals(other) && known.term == log.term();
-        return known != null && isKnown
+        if (known == null || !known.voter.equals(other) || known.term != log.term()) return log.lastIndex();
+        // One that asked long ago, while the last leader lived, has been caught up since.
+        return context.nowNs() - known.askedNs < context.settings().electionNs()
                 ? Math.clamp(known.lastIndex, log.baseIndex(), log.lastIndex())
                 : log.lastIndex();
     }
@@ -154,7 +156,7 @@ final class RaftPeer implements Consensus.Output {
         grantedPreVote = false;
         receiveBallot(header, request);
         if (!grantedPreVote && request.lastTerm() == log.lastTerm() && request.lastIndex() < log.lastIndex()) {
-            laggard = new Laggard(header.from(), header.term(), request.lastIndex());
+            laggard = new Laggard(header.from(), header.term(), request.lastIndex(), context.nowNs());
             timer.metLaggard();
         }
         List<Identity> voters = log.configuration().voters();

@@ -30,7 +30,11 @@ final class Reconfigurer {
     private long tickIndex;
     private long unsteadyNs;
     private long transferredNs;
-    private int passedOver;
+
+    /** The preferred member, if it has been too slow to hand over to, and how often. */
+    private @Nullable Progress passedOver;
+
+    private int timesPassedOver;
     private long slowRoundTripNs;
 
     Reconfigurer(MemberContext member) {
@@ -175,10 +179,12 @@ final class Reconfigurer {
                 || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
         if (!steady || preferred == null || !canLead(preferred)) return null;
         if (!placement.founders().isEmpty() || !isTooSlowToLead(preferred)) return preferred;
-        passedOver++;
+        timesPassedOver = preferred == passedOver ? timesPassedOver + 1 : 1;
+        passedOver = preferred;
         slowRoundTripNs = preferred.latestRoundTripNs();
         unsteadyNs = context.nowNs();
-        leader.append(EntryTag.NO_OP, new byte[0], 0); // to time it again
+        // To time it again. Like any other entry it must be admitted, or they would pile up in a log that is stuck.
+        if (leader.canPropose(false)) leader.append(EntryTag.NO_OP, new byte[0], 0);
         return null;
     }
 
@@ -193,7 +199,8 @@ final class Reconfigurer {
     /** Why the group is not handed back, or nothing. One slow write is no reason to say so. */
     String problem(Leader leader) {
         Progress preferred = progressOn(leader, placed().getFirst());
-        if (passedOver < 2 || preferred == null || !canLead(preferred)) return "";
+        // Whether it has caught up is not asked: it is behind for as long as it takes over each entry that times it.
+        if (preferred == null || preferred != passedOver || timesPassedOver < 2 || !preferred.isAnswering()) return "";
         return "it keeps the lead, since node " + preferred.to().node() + " takes "
                 + slowRoundTripNs / 1_000_000
                 + " ms to acknowledge a write. See to that node's disk and network";

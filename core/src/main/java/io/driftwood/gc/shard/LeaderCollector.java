@@ -47,6 +47,8 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     private static final int MAX_SLICES_IN_ONE = 6;
 
+    private static final int MAX_UNAPPLIED_COMMANDS = 64;
+
     private final Heap heap;
     private final CycleState state;
     private final GcLog log;
@@ -59,6 +61,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     final Marker marker;
     final LocalCollector local;
     private ExpiredPrograms proposedFence = ExpiredPrograms.NONE;
+    private int unappliedCommands;
     private long sliceEndNs;
     private boolean wasWorking;
     private long allocatedAtSlice;
@@ -92,7 +95,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     public void command(GcCommand command, long verdictTerm, Consumer<ShardGcStatus> reply) {
         // G7. A forced recovery may have lost acknowledged marks. Any entry of the new epoch gives the cycle up.
         if (log.epoch() > heap.epoch()) {
-            if (proposeToForgetBoundary()) log.afterApply(() -> command(command, verdictTerm, reply));
+            if (mayLogCommand() && proposeToForgetBoundary()) afterCommand(() -> command(command, verdictTerm, reply));
             return;
         }
         // G3. Programs of a forced directory may hold objects here, and this coordinator has not asked for their roots.
@@ -119,7 +122,20 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         // G5: a deposed leader would call itself passive, knowing nothing of the marks that its successor has taken.
         Runnable answer = () -> log.confirm(() -> reply.accept(status()));
         if (!mustBeLogged) answer.run();
-        else if (propose(command)) log.afterApply(answer);
+        else if (mayLogCommand() && propose(command)) afterCommand(answer);
+    }
+
+    /** Q1: the coordinator probes a log for as long as it is stuck. A command that is dropped is repeated. */
+    private boolean mayLogCommand() {
+        return unappliedCommands < MAX_UNAPPLIED_COMMANDS;
+    }
+
+    private void afterCommand(Runnable task) {
+        unappliedCommands++;
+        log.afterApply(() -> {
+            unappliedCommands--;
+            task.run();
+        });
     }
 
     private boolean isNextStep(GcCommand.Trace trace) {

@@ -1,0 +1,76 @@
+package io.driftwood.raft;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a leader remembers of the others' speed, as the lead changes hands. */
+class HandOverTest {
+    private final Cluster cluster = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
+
+    @Test
+    void aNodeThatIsTooSlowToLeadIsNamedAtEveryMoment() {
+        TestNode leader = passOverTheFirst();
+        assertEquals(
+                -1, cluster.runUntil(20_000, () -> !status(leader).problem().contains("node 1 takes")));
+    }
+
+    @Test
+    void itIsNotBlamedOnTheNextPreferredNode() {
+        TestNode leader = passOverTheFirst();
+        cluster.place(0, 5 - leader.id, leader.id, 1);
+        assertEquals("", status(leader).problem());
+    }
+
+    @Test
+    void theEntriesThatTimeItDoNotPileUpInALogThatIsStuck() {
+        TestNode leader = passOverTheFirst();
+        long before = status(leader).lastIndex();
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(3_600_000);
+        cluster.node(5 - leader.id).diskDelayNs = MILLISECONDS.toNanos(3_600_000);
+        cluster.writing = true;
+        cluster.run(300_000);
+        long added = status(leader).lastIndex() - before;
+        assertTrue(added <= 32, added + " entries");
+    }
+
+    /** Node 3 asks for votes while it is behind, and is caught up long before the next election. */
+    @Test
+    void aNewLeaderDoesNotResendWhatAVoterLackedLongAgo() {
+        cluster.place(0, 1, 2, 3);
+        cluster.await("node 1 to lead", () -> cluster.leader() == cluster.node(1));
+        cluster.cuts.add(List.of(1, 3));
+        cluster.run(1000);
+        cluster.cuts.clear();
+        cluster.run(20_000);
+        cluster.writing = false;
+        cluster.run(1000);
+
+        long before = cluster.bytes;
+        cluster.node(1).crash();
+        cluster.await("node 2 to lead", () -> cluster.leader() == cluster.node(2));
+        long sent = cluster.bytes - before;
+        assertTrue(sent < 10_000, sent + " bytes");
+    }
+
+    /** Returns the leader of a quiet group, whose preferred node has a slow disk. */
+    private TestNode passOverTheFirst() {
+        cluster.place(0, 1, 2, 3);
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(500);
+        cluster.node(1).pause(true);
+        cluster.run(1000);
+        cluster.node(1).pause(false);
+        cluster.run(15_000);
+        return requireNonNull(cluster.leader());
+    }
+
+    private static MemberStatus status(TestNode node) {
+        return requireNonNull(node.status());
+    }
+}
