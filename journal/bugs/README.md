@@ -214,6 +214,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
 | [free-slots](free-slots.md) | a heap that once held very many small objects held less with the advised disk | fixed |
+| [excused-past](excused-past.md) | a loss in the directory excused a program of a past that snapshots had undone | fixed |
+| [forgotten-recoveries](forgotten-recoveries.md) | three full restarts hid that a cluster had gone back to snapshots | fixed |
+| [founded-twice](founded-twice.md) | a shard that was founded after the snapshots, in both pasts, served a program of the undone one | fixed |
+| [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [left-behind](left-behind.md) | a program that has gone can keep others from issuing tickets for a day | **open** |
@@ -244,6 +248,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [stray-quick-read](stray-quick-read.md) | one quick read made a program take its own queue for a slow disk | fixed |
+| [undone-map](undone-map.md) | a program whose map was of an undone time was refused for ever | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

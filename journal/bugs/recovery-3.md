@@ -13,9 +13,11 @@ joined.
 
 **Fix.** None is possible, but for giving up one of those two. A lease from the directory was considered: it needs clocks, stops every shard
 with the directory, and the directory may be cut off with A and B. What could be done is done: after the cut nothing is deleted, no cycle
-runs, and `status` says so ([recovery-2](recovery-2.md)). While it lasts, each side's cycles may free what only the other side's past leads
-to.
+runs, and `status` says so ([recovery-2](recovery-2.md)).
 
-**Tests.** `ForcedApartTest.whatTheOtherSideConfirmedIsServed` is the known bug.
+While the cut lasts, each side's cycles may free what only the other side's past leads to. The same two histories show why. If A and B have
+burnt down, an object that only their lost writes led to is garbage, and C's side must free it (promise 4). It sees the same if they are cut off.
+
+**Tests.** `ForcedApartTest.whatTheOtherSideConfirmedIsServed` and `whatOnlyTheOtherSideLeadsToOutlastsTheCut` are the known bugs.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ after it. Either way that disk's 200 confirmed writes were overwritten, and the 
 (`OvertakenCopy.mayVoteFor`). If it would lose writes it withholds its vote, and the next order does without it. A member that has no leader reports its committed position, and
 `recover` refuses to choose between two pasts that are both up (`Survivors`).
 
-A lineage has only the last three recoveries. A copy that is older than all three, and shorter than the log, is still taken for a member that had fallen behind.
+A lineage has only [the last hundred recoveries](forgotten-recoveries.md). A copy that is older than all of them, and shorter than the log, is still taken for a member that had fallen behind.
 
 **Tests.** `LeftOutCopiesTest.theLatestDiskOutlastsARecoveryFromSnapshots` and `aRecoveryThatWouldReplaceOneCanBeOrderedAgainWithoutIt`, and two in `TwoPastsTest`. One of those replaces a test
 which expected the other past to be set aside without a word: it now expects that only once the copy is given up.

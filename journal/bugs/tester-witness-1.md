@@ -9,7 +9,7 @@
 **Cause.** A log passed every milestone of an older epoch, as if an operator had accepted its loss. But a recovery that claims to lose nothing has no such leave, and evicts nobody.
 
 **Fix.** A milestone is judged whatever its epoch: by the lineage, and by the place from which that epoch was forced on, which a log never forgets (`LogPosition.lacks`).
-A recovery that does lose nothing has every committed place, so it expires nobody. The one exception is a directory that was forced on with a loss, which still expires only those that joined in what was lost.
+A recovery that does lose nothing has every committed place, so it expires nobody. The one exception is a directory that was forced on with a loss, which still expires only those that joined in what was lost, or [are of another past](excused-past.md).
 
 **Tests.** `ProgramAsWitnessTest.aForcedRecoveryFromSnapshotsDoesNotHideWhatWasUndone`, `norDoesOneOfTheDirectory` and `aForcedRecoveryThatLosesNothingExpiresNobody`, and `OlderEpochPlaceTest`.
 [The runs on real processes](../../results/running-program-snapshot.md#with-a-forced-recovery).

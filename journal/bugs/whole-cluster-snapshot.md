@@ -1,29 +1,83 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** Open.
+**Status.** Open. What is left can't be fixed without breaking another promise.
 
 **Found by** review.
 
 **How it showed.** Every node is started on a snapshot of its volume, without `driftwood restore`. All that was confirmed since is gone, and status says that all is well.
 
-**Cause.** The disks are byte for byte those of a power cut at the moment of the snapshots, and a node has nothing else to go by. Its clock may say anything. So a rule that stopped
-this would stop every restart after a power cut, which must need no operator. No fix is possible inside the cluster.
+**Cause.** The disks are byte for byte those of a power cut at the moment of the snapshots.
 
-**Fix.** What is left of the undone time is used ([snapshots-of-a-group](snapshots-of-a-group.md)): one later node or disk stops the cluster when it is heard. These gaps remain:
+**Fix.** Whatever is left of the undone time is used. A later node or disk [stops the group](snapshots-of-a-group.md), and a program that was left running
+[is expired](running-program-snapshot.md). Four gaps in that have been closed: [forgotten-recoveries](forgotten-recoveries.md), [founded-twice](founded-twice.md),
+[excused-past](excused-past.md) and [undone-map](undone-map.md). Six remain, which are below.
 
-- A witness is up to a heartbeat and a second behind, so a step back that is shorter than that is not seen.
-- A group that recovers before it hears from a witness serves the past until it does: for a heartbeat, or for as long as the directory is down.
-- A lineage has only the last three recoveries. A returning copy that is older than all three, and shorter than the log, is taken for a member that had fallen behind, and replaced ([tester-tools-6](tester-tools-6.md)).
-- A program that was left running [is a witness too](running-program-snapshot.md), for itself alone: its word stops no group, since it may lie. No group serves it that lacks what it saw there.
-  Another shard may, until the next renewal or call that shows it up, in these cases:
-  - Every group that could tell is out of its reach for over 2 s. To wait longer would let one group that stays down stop all the others (R7).
-  - The shard was founded after the snapshots, in both pasts, so it has had no restart to show.
-  - The groups that could tell have each had three more full restarts before they hear from it, which is all that a lineage remembers.
-  - Only the directory could tell, and it has been [forced on with a loss](tester-witness-1.md), which excuses what it lacks.
-- Such a program is [refused for ever, and not expired](tester-witness-2.md), in these cases. It must be restarted.
-  - It saw a forced recovery that was undone, and its lease is "never".
-  - Its map is of the undone time, and leads to no leader: it lists no node that is a member, or it has never had the leader's address.
-
-**Tests.** `SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo` is expected to fail.
+**Tests.** Each of the six has a known bug, named with it.
 
 **Cost.** None.
+
+## What is left, and why
+
+Each argument gives two histories that look the same to whoever must decide. In the first it has to go on, so it goes on in the second too.
+
+### 1. Nothing of the undone time is left
+
+- First: the power fails at noon, and every node starts again at one.
+- Second: snapshots are taken at noon, the cluster confirms writes, and at one every node starts on its snapshot.
+
+The disks, the clocks and all the messages are the same. The first must need no operator. Only something outside the cluster could tell, and it depends on no such thing. A program's
+word won't do to stop it: a program may lie, and could then stop any cluster.
+
+`SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo`.
+
+### 2. A group serves before it hears from a node that knows better
+
+- First: a shard's three nodes lose power and start again, while the directory is down or slow.
+- Second: the same, but they start on snapshots, which the directory could tell.
+
+The three see the same until the directory speaks. In the first they must serve without it (R7, and promise 6: calls to other shards go on). A bounded wait would only move the
+line, and would slow every such restart. With the directory up, the gap is one heartbeat.
+
+`SnapshotsTest.aShardThatHasGoneBackDoesNotServeWhileTheDirectoryIsDown`.
+
+### 3. A step back of about a second
+
+- First: the power fails everywhere at noon.
+- Second: a shard confirms one more write, the power fails before any other node has saved word of that, and the shard's nodes start on snapshots of noon.
+
+Every disk is the same, so this is gap 1. To rule it out, no write could be confirmed until a node outside its shard had saved word of it. Then a shard would stop with nodes
+that are not its own (R7), and a cluster of three has no such node.
+
+`SnapshotsTest.aShardThatHasGoneBackByAMomentStops`.
+
+### 4. A shard serves a program while the groups that could tell are out of its reach
+
+- First: after a power cut, a running program reaches shard S, but not group G, which it has used.
+- Second: the same after snapshots, which undid something that it saw on G, and nothing that it saw on S.
+
+S and the program see the same until G speaks. In the first, calls to S must go on within their deadline (promise 6). So the roll call waits 2 s for G, and no longer.
+
+`ProgramAsWitnessTest.aShardDoesNotServeItWhileTheOnlyGroupThatCouldTellIsOutOfReach`.
+
+### 5. A hundred more full restarts
+
+- First: a disk comes back that is only old, or a program that has only been away.
+- Second: it is of an undone time.
+
+To tell which, the group must remember the recovery that its log had at that index, and any index may be asked about. So its memory would have to grow with every full restart, and
+every configuration repeats it. Nodes that kept crashing would make that too large for an entry, and the group could never recover. So there is a bound, and beyond it the two look the same.
+The first must catch up by itself, or keep its lease. The bound is a choice, and was three.
+
+`LineageTest.howeverManyPowerCutsFollow`.
+
+### 6. A program whose lease is "never" saw a forced recovery that was undone
+
+It is refused until it is restarted. It gets no wrong answer.
+
+- First: a group was forced on without members that were only cut off, and the program now reaches only those. The true side still holds its objects for it.
+- Second: snapshots undid the recovery, and the program reaches the same members, in the same old epoch.
+
+It hears the same for as long as the cut lasts. In the first it must not expire, since its lease is exact, and it goes on when the cut heals. If it gave up there, the true side
+would also wait for it for ever, and no full cycle would end. With any other lease it [expires when that is over](tester-witness-2.md).
+
+`ProgramAsWitnessTest.oneThatSawAForcedRecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever`.

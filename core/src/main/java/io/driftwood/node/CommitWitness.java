@@ -59,13 +59,21 @@ final class CommitWitness {
             Commit known = latest.get(member.group());
             if (known != null) replication.witnessed(known.group, known.position, self.id());
             LogPosition own = replication.committed(member.group());
-            if (own != null) take(List.of(new Commit(member.group(), own)));
+            if (own != null) take(List.of(new Commit(member.group(), own.abridged())));
         }
+        noteRestart(replication);
     }
 
     void heard(int node, List<Commit> commits, Replication replication) {
         for (Commit commit : commits) replication.witnessed(commit.group, commit.position, node);
         take(commits);
+        noteRestart(replication);
+    }
+
+    /** F8: a directory that has been through a full restart may have gone back, and be founding shards a second time. */
+    private void noteRestart(Replication replication) {
+        Commit directory = latest.get(Refs.DIRECTORY);
+        if (directory != null && directory.position.past() != 0) replication.markFoundings();
     }
 
     /** Nothing is taken from a node of another past, or the cluster could not go on once that node was taken away. */

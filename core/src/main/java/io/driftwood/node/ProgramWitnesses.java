@@ -62,7 +62,10 @@ final class ProgramWitnesses {
     private static boolean lacks(Group leader, Milestone seen) {
         LogPosition committed = leader.committed();
         // A loss in the directory expires only those that joined in what was lost. One in a shard evicts all (H5).
-        if (leader.id() == Refs.DIRECTORY && committed.hasGivenUp(seen.epoch(), seen.index())) return false;
+        // In another past than the one that was cut short, the program's id may have gone to another before the loss.
+        if (leader.id() == Refs.DIRECTORY
+                && committed.hasGivenUp(seen.epoch(), seen.index())
+                && committed.wasOnTheWayTo(seen.epoch(), seen.past(), seen.index())) return false;
         return committed.lacks(seen.epoch(), seen.past(), seen.index());
     }
 

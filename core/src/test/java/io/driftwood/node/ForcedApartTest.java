@@ -15,6 +15,7 @@ import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -124,6 +125,32 @@ class ForcedApartTest {
         cluster.run(10_000 * MS);
         assertTrue(
                 requireNonNull(cluster.node(leaderOf(shard)).shard(shard.id())).contains(object));
+    }
+
+    @Test
+    @KnownBug("recovery-3")
+    void whatOnlyTheOtherSideLeadsToOutlastsTheCut() {
+        ShardEntry roots = requireNonNull(map.shard(map.rootShard()));
+        List<String> cutOff = addresses(roots.nodes(), 2);
+        ShardEntry other = shardWithout(cutOff);
+        JoinedMessage program = join(cluster.coordinator());
+        long object = allocate(program, leaderOf(other), other);
+        cut(cutOff);
+        cluster.run(5000 * MS);
+        write(
+                program,
+                leaderOf(roots),
+                roots,
+                new Writer().code(Op.SWAP_ROOT).string("kept").i64(object));
+        for (ClusterStatus.Group each : cluster.status().shards())
+            if (Arrays.stream(each.nodes())
+                            .map(node -> cutOff.contains(cluster.addressOf(node)) ? 1 : 0)
+                            .sum()
+                    == 2) cluster.command(AdminCommand.RECOVER, each.id() + " force");
+        cluster.run(60_000 * MS);
+        cycles(cluster.coordinator());
+        assertTrue(
+                requireNonNull(cluster.node(leaderOf(other)).shard(other.id())).contains(object), "it is freed");
     }
 
     @Test
@@ -286,7 +313,11 @@ class ForcedApartTest {
 
     /** Allocates an object. Returns null if the program is told that it has expired. */
     private @Nullable Long attempt(JoinedMessage program, String leader, ShardEntry shard) {
-        Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0));
+        return write(program, leader, shard, new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0)));
+    }
+
+    /** Returns the reference in the reply, or null as above. */
+    private @Nullable Long write(JoinedMessage program, String leader, ShardEntry shard, Writer request) {
         Writer frame =
                 begin(MessageType.WRITE, program, shard).i64(++nonce).i64(0).i64(0);
         List<Reader> replies = cluster.send(leader, Role.PROGRAM, frame.bytes(request.toArray()));

@@ -196,6 +196,43 @@ class SnapshotsTest {
 
     @Test
     @KnownBug("whole-cluster-snapshot")
+    void aShardThatHasGoneBackDoesNotServeWhileTheDirectoryIsDown() {
+        write();
+        directory.forEach(cluster::kill);
+        members.forEach(cluster::kill);
+        putBack(members, snapshots);
+        members.forEach(cluster::start);
+        cluster.run(3000 * MS);
+        assertStopped(shard.id(), members);
+    }
+
+    /** The power fails before the directory's members have saved what they heard. */
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aShardThatHasGoneBackByAMomentStops() {
+        write();
+        cluster.run(3000 * MS);
+        var earlier = snapshots();
+        long before = committedIndex();
+        cluster.command(AdminCommand.COLLECT, "");
+        cluster.await("a commit", () -> committedIndex() > before);
+        NODES.forEach(cluster::kill);
+        putBack(members, earlier);
+        NODES.forEach(cluster::start);
+        cluster.run(5000 * MS);
+        assertStopped(shard.id(), members);
+    }
+
+    private long committedIndex() {
+        return members.stream()
+                .mapToLong(node ->
+                        requireNonNull(cluster.node(node).member(shard.id())).appliedIndex())
+                .max()
+                .orElseThrow();
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
     void aClusterWhoseDisksHaveAllGoneBackSaysSo() {
         write();
         NODES.forEach(cluster::kill);

@@ -4,6 +4,7 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Lineage;
 import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.AppendOkMessage;
@@ -88,10 +89,17 @@ final class Leader implements Role {
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
         if (recovered != null) change(recovered);
+        else if (log.lastIndex() == 1 && context.marksFoundings().getAsBoolean()) markFounding();
         else trackMembers(other -> peer.likelyLastIndex(other) + 1);
         if (log.configurationIndex() > log.commitIndex()) unsealedIndex = log.configurationIndex();
         append(EntryTag.NO_OP, NOTHING, 0);
         firstIndex = log.lastIndex();
+    }
+
+    /** The members stay as they are, so this need not wait for an entry of its term, as other changes must. */
+    private void markFounding() {
+        var mark = Lineage.Recovery.after(log.lastIndex(), member.identity());
+        change(log.configuration().withLineage(Lineage.NONE.after(mark)));
     }
 
     @Override

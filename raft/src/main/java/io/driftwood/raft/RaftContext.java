@@ -10,6 +10,7 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Writer;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param process the node, and the incarnation that a placement names when it makes this process a founder
  * @param catchUp the rate of what is sent to members that are far behind
  * @param chunk a buffer for one chunk of a checkpoint
+ * @param marksFoundings see {@link Replication#markFoundings}
  */
 record RaftContext(
         Identity process,
@@ -30,7 +32,8 @@ record RaftContext(
         EntryCache cache,
         Throttle catchUp,
         CheckpointPace checkpoints,
-        Writer chunk) {
+        Writer chunk,
+        BooleanSupplier marksFoundings) {
     int node() {
         return process.node();
     }

@@ -59,6 +59,7 @@ public final class Replication {
     private int worker;
     private long reviewedNs;
     private boolean avoidsLeading;
+    private boolean marksFoundings;
 
     /**
      * Brings back a recovering member for each group in the storage.
@@ -85,7 +86,8 @@ public final class Replication {
                 new EntryCache(settings.cacheBytes()),
                 new Throttle(clock, settings.copyBytesPerSecond()),
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
-                new Writer());
+                new Writer(),
+                () -> marksFoundings);
         newMachine = machines;
         storage.noteStart(self.incarnation());
         for (GroupLog stored : storage.groups()) add(stored.id());
@@ -209,6 +211,11 @@ public final class Replication {
         if (member == null || member.isRemoved()) return;
         context.clock().look();
         member.witnessed(position, node);
+    }
+
+    /** From now on, a new group that is first led here begins its lineage at once, in case another past has founded it too. */
+    public void markFoundings() {
+        marksFoundings = true;
     }
 
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */

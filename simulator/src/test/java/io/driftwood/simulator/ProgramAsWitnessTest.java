@@ -28,12 +28,16 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -283,6 +287,120 @@ class ProgramAsWitnessTest {
         assertInstanceOf(RefusedException.class, failureOf(old.getLong(lost, 0)));
     }
 
+    @Test
+    void laterPowerCutsDoNotHideWhatWasUndone() {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        List<SimulatedDisk> snapshots = snapshots();
+        await(old.setLong(counter, 0, 1));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        allocateMany(SHARD);
+        for (int cut = 0; cut < 4; cut++) cutThePower(cluster.machines());
+        keepFromTheDirectory();
+        heal.run();
+        assertExpired(old.getLong(counter, 0));
+    }
+
+    /** Either that shard can tell, or the directory, which is a moment late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAShardThatWasFoundedInBothPasts(boolean hasMetTheShard) {
+        Place young = Place.onShard(4);
+        List<SimulatedDisk> snapshots = new ArrayList<>(snapshots());
+        AsyncScope old = connect(host);
+        for (int i = 0; i < 3; i++) snapshots.add(cluster.addMachine().disk().copy());
+        world.runFor(30 * SECOND);
+        Ref lost = hasMetTheShard ? await(old.allocate(young, Draft.of().longs(1))) : null;
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        world.runFor(30 * SECOND);
+        if (hasMetTheShard) allocateMany(young);
+        else connect(net.addHost("new", Link.Role.PROGRAM));
+        keepFromTheDirectoryFor((hasMetTheShard ? 60 : 1) * SECOND);
+        heal.run();
+        assertExpired(lost != null ? old.getLong(lost, 0) : old.allocate(young, Draft.of()));
+    }
+
+    /** The loss is of another past than the program's, in which its id is taken. */
+    @Test
+    void norDoesALossInTheDirectory() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+        for (int i = 0; i < 30; i++) connect(net.addHost("undone" + i, Link.Role.PROGRAM));
+        world.runFor(SECOND);
+
+        Runnable heal = net.drop(
+                frame -> frame.from() == host || frame.from().toString().startsWith("undone"));
+        restartOn(snapshots);
+        connect(net.addHost("new", Link.Role.PROGRAM));
+        world.runFor(SECOND);
+        Machine survivor = cluster.machines().getFirst();
+        allBut(survivor).forEach(Machine::destroy);
+        cluster.addMachine();
+        world.runFor(5 * SECOND);
+        new SimulatedOperator(cluster, net, random.split()).ask(survivor, AdminCommand.RECOVER, "0 force");
+        world.runFor(5 * SECOND);
+        assertEquals(1, cluster.map().directoryGroup().epoch());
+        heal.run();
+        assertExpired(old.getRoot("any"));
+    }
+
+    /** It joined when the seeds had left, so it has their addresses and nothing else of them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWhoseMapListsOnlyNodesOfTheUndoneTimeIsExpired(boolean reachesDirectory) {
+        List<SimulatedDisk> snapshots = snapshots();
+        List<Machine> first = cluster.machines();
+        List<Machine> later = Stream.generate(cluster::addMachine).limit(3).toList();
+        world.runFor(30 * SECOND);
+        var operator = new SimulatedOperator(cluster, net, random.split());
+        for (Machine machine : first) {
+            operator.ask(AdminCommand.DRAIN, machine.host().address());
+            world.runFor(30 * SECOND);
+        }
+        assertTrue(later.containsAll(cluster.membersOf(Refs.DIRECTORY)));
+        AsyncScope old = connect(host);
+        Ref lost = await(old.allocate(SHARD, Draft.of().longs(1)));
+
+        later.forEach(Machine::destroy);
+        if (!reachesDirectory) keepFromTheDirectory();
+        restartOn(snapshots);
+        assertExpired(old.getLong(lost, 0));
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aShardDoesNotServeItWhileTheOnlyGroupThatCouldTellIsOutOfReach() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+        keepFromTheDirectory();
+        restartOn(snapshots);
+        assertInstanceOf(Throwable.class, failureOf(old.allocate(SHARD, Draft.of())));
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void oneThatSawAForcedRecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever() {
+        AsyncScope old = connect(host, Options::neverExpire);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        List<SimulatedDisk> snapshots = snapshots();
+        forceOnWithout(cluster.machines().getLast());
+        await(old.setLong(counter, 0, 1));
+        world.runFor(SECOND);
+        restartOn(snapshots);
+        world.runFor(120 * SECOND);
+        assertExpired(old.getLong(counter, 0));
+    }
+
+    /** Takes the shard's log past any place that the old program saw. */
+    private void allocateMany(Place shard) {
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        for (int i = 0; i < 200; i++) await(other.allocate(shard, Draft.of().longs(7)));
+    }
+
     private void forceOnWithout(Machine gone) {
         int node = requireNonNull(cluster.map().nodeAt(gone.host().address())).id();
         gone.crash(true);
@@ -352,9 +470,13 @@ class ProgramAsWitnessTest {
     }
 
     private AsyncScope connect(SimulatedHost on, Duration lease) {
-        assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
+        return connect(on, options -> options.lease(lease));
+    }
+
+    private AsyncScope connect(SimulatedHost on, UnaryOperator<Options> withLease) {
+        assertTrue(world.runUntil(() -> cluster.openShards().length >= 3, 10 * SECOND));
         SimulatedProcess process = on.start(random.split());
-        Options options = Options.seeds(cluster.seeds()).lease(lease).deadline(Duration.ofSeconds(20));
+        Options options = withLease.apply(Options.seeds(cluster.seeds())).deadline(Duration.ofSeconds(20));
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         return await(embedded.connected()).scope().async();

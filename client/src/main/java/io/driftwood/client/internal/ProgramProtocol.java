@@ -108,7 +108,7 @@ public final class ProgramProtocol implements Actor {
         var locators = new LeaderLocators(loop, maps);
         var forwarding = new ForwardingCache();
         selector = new ShardSelector(loop, maps, locators, forwarding);
-        var coordinator = new CoordinatorLocator(maps.routes());
+        var coordinator = new CoordinatorLocator(maps);
 
         sessions = new ShardSessions(loop, encoder, locators);
         roots = new ProgramRoots(loop, encoder, sessions);

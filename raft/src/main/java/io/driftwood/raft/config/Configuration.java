@@ -53,6 +53,10 @@ public record Configuration(
         return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage, forks);
     }
 
+    public Configuration withLineage(Lineage next) {
+        return new Configuration(epoch, voters, learners, loss, next, forks);
+    }
+
     public static List<Integer> nodes(List<Identity> members) {
         Integer[] nodes = new Integer[members.size()];
         for (int i = 0; i < nodes.length; i++) nodes[i] = members.get(i).node();

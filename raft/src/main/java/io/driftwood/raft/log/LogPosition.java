@@ -48,6 +48,12 @@ public record LogPosition(long index, int term, Configuration configuration) {
         return configuration.lineage().markAt(index);
     }
 
+    /** F6: as it goes with every heartbeat. */
+    public LogPosition abridged() {
+        return new LogPosition(
+                index, term, configuration.withLineage(configuration.lineage().abridged()));
+    }
+
     /** F7: whether a log that is committed up to here is sure to lack that place. */
     public boolean lacks(int itsEpoch, int itsPast, long itsIndex) {
         if (itsIndex == START.index) return false;
@@ -60,6 +66,12 @@ public record LogPosition(long index, int term, Configuration configuration) {
     public boolean hasGivenUp(int itsEpoch, long itsIndex) {
         Fork fork = forkWithout(itsEpoch, itsIndex);
         return fork != null && !fork.hadEveryWitness();
+    }
+
+    /** Whether a place that {@link #hasGivenUp} lies ahead of the log that the group went on from, in the same past. */
+    public boolean wasOnTheWayTo(int itsEpoch, int itsPast, long itsIndex) {
+        Fork fork = forkWithout(itsEpoch, itsIndex);
+        return fork != null && fork.lineage().markAt(fork.index()) == itsPast;
     }
 
     /** The forced recovery that went on from before that place of an older epoch, if one did. */

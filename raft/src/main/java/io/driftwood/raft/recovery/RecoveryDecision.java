@@ -147,8 +147,7 @@ record RecoveryDecision(
     Configuration configuration(Map<Integer, RecoveryReport> reports, int epoch, boolean hasMetOtherPast) {
         Configuration old = best.configuration();
         List<Integer> voters = forced ? List.copyOf(needed) : Configuration.nodes(old.voters());
-        var recovery = new Lineage.Recovery(
-                best.end().index() + 1, Long.hashCode(best.from().incarnation()));
+        var recovery = Lineage.Recovery.after(best.end().index(), best.from());
         Configuration next = new Configuration(
                 epoch,
                 List.of(),

@@ -11,7 +11,10 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.RedirectMessage;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,12 @@ public final class ClusterMapCache {
     private long askedAnyNs;
     private long confirmedNs;
     private int turn;
+
+    /** The latest that a node has sent, of those that were no news. */
+    private ClusterMap olderMap = ClusterMap.EMPTY;
+
+    private long anyVersionDueNs;
+    private int anyVersionTurn;
 
     /** 0 until the first map, unless an earlier program of the same client knew it. */
     private long cluster;
@@ -55,11 +64,53 @@ public final class ClusterMapCache {
     /** The map seems out of date. Asks the next seed, and a node at random, since the seeds may be long gone. */
     public void refresh() {
         if (loop.now() - askedAnyNs < REFRESH_NS) return;
+        askForAnyVersionIfDue();
         askedAnyNs = loop.now();
         ask(nextSeed());
         List<ClusterMap.NodeEntry> nodes = routes.map().nodes();
         if (nodes.isEmpty()) for (int i = 1; i < Math.min(seeds.size(), 3); i++) ask(nextSeed());
         else ask(network.link(nodes.get(loop.random().nextInt(nodes.size())).address()));
+    }
+
+    /** F7: if the cluster has gone back in time, no node has a later map, and this one may lead nowhere. */
+    private void askForAnyVersionIfDue() {
+        if (loop.now() - askedAnyNs >= FRESH_NS) anyVersionDueNs = loop.now() + FRESH_NS; // The trouble has just begun.
+        if (isEmpty() || loop.now() - anyVersionDueNs < 0) return;
+        anyVersionDueNs = loop.now() + FRESH_NS;
+        List<ClusterMap.NodeEntry> nodes = routes.map().nodes();
+        anyVersionTurn++;
+        for (String address : List.of(
+                seeds.get(anyVersionTurn % seeds.size()),
+                nodes.get(anyVersionTurn % nodes.size()).address()))
+            network.link(address).send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(cluster, 0)));
+    }
+
+    /**
+     * F7: where else a long search for the group's leader should look. If the cluster has gone back in time, the leader is
+     * on a node that the map does not list, and must be reached to expire the program. A node's id may be another's by now.
+     */
+    List<Link> unlistedMembers(int group) {
+        Set<Link> links = new LinkedHashSet<>();
+        Link named = routes.toUnlistedLeader(group);
+        if (named != null) links.add(named);
+        ClusterMap.ShardEntry older = entryOf(olderMap, group);
+        if (older != null && isSafeToAsk(group, older.epoch())) {
+            for (ClusterMap.NodeEntry node : olderMap.nodes())
+                if (older.isOn(node.id())) links.add(network.link(node.address()));
+        }
+        for (int node : routes.members(group)) links.remove(routes.toNode(node));
+        return List.copyOf(links);
+    }
+
+    /** Members that a forced recovery has left out would serve a program that has seen nothing of the later epoch. */
+    private boolean isSafeToAsk(int group, int epoch) {
+        ClusterMap.ShardEntry listed = entryOf(routes.map(), group);
+        return (listed != null && listed.epoch() == epoch)
+                || encoder.seen.of(group).epoch() > epoch;
+    }
+
+    private static ClusterMap.@Nullable ShardEntry entryOf(ClusterMap map, int group) {
+        return group == Refs.DIRECTORY ? map.directoryGroup() : map.shard(group);
     }
 
     /** This node has shown that it knows more. */
@@ -96,7 +147,11 @@ public final class ClusterMapCache {
     /** True if it is news. In another cluster the program's references and type numbers would mean other things. */
     public boolean received(Link from, ClusterMap map) {
         if (cluster == 0) cluster = map.cluster();
-        if (map.cluster() == cluster) return routes.update(map);
+        if (map.cluster() == cluster) {
+            boolean isNews = routes.update(map);
+            olderMap = isNews ? ClusterMap.EMPTY : map;
+            return isNews;
+        }
         if (!hasMetAnother)
             LOG.error(
                     "The node at {} is now of another cluster, which this client will never use. If its own was replaced or restored, connect anew",

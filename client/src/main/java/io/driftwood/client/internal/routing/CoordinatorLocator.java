@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorLocator {
     private static final int TRIES_OF_A_FAILOVER = 6;
 
+    private final ClusterMapCache maps;
     private final Routes routes;
     private int unanswered;
 
-    public CoordinatorLocator(Routes routes) {
-        this.routes = routes;
+    public CoordinatorLocator(ClusterMapCache maps) {
+        this.maps = maps;
+        routes = maps.routes();
     }
 
     /** The supposed coordinator. */
@@ -37,8 +39,8 @@ public final class CoordinatorLocator {
             Link member = routes.toNode(node);
             if (member != null && member != coordinator) send.accept(member);
         }
-        Link unlisted = unanswered > TRIES_OF_A_FAILOVER ? routes.toUnlistedLeader(Refs.DIRECTORY) : null;
-        if (unlisted != null) send.accept(unlisted);
+        if (unanswered > TRIES_OF_A_FAILOVER)
+            maps.unlistedMembers(Refs.DIRECTORY).forEach(send);
     }
 
     /** Only the coordinator answers. */

@@ -240,8 +240,7 @@ public final class LeaderLocator {
             Link member = routes.toNode(node);
             if (member != null && member != leader) pinger.ping(member);
         }
-        Link unlisted = silentNs > WARY_NS ? routes.toUnlistedLeader(shard) : null;
-        if (unlisted != null) pinger.ping(unlisted);
+        if (silentNs > WARY_NS) maps.unlistedMembers(shard).forEach(pinger::ping);
         if (leader == null || silentNs > 500 * MS) maps.refresh();
     }
 }
