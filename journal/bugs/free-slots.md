@@ -18,7 +18,7 @@ highest of their word, and every member raises those before it uses one. The wor
 at most one each time that the cursor comes, unless the cursor stays on one slot, as it could before.
 
 **Tests.** `StuckDisksTest.andThenHoldsAsMuchAsItDidBefore`. `FreeSlotsTest` has scattered survivors, retired slots, and members that load a checkpoint which was
-written under changes. `ShardFuzzTest`'s model has the rule.
+written under changes. `OldEntriesTest` replays a log of version 5. `ShardFuzzTest`'s model has the rule.
 
 **Cost.** Format: disk version 6 and wire version 7. Older entries give the references that they gave. A slot that is seldom free ages as fast as its busiest neighbour. A quarter of a
 byte is left for each slot, or a 64th of what the smallest objects took. So dozens of shards that have each had all of one node's memory in such objects could still crowd its disk.

@@ -9,7 +9,12 @@ places and unclaimed replies stay too, until its lease ends or it is evicted. Pr
 
 **Cause.** Promise 3 says that a ticket lasts its life, whatever becomes of its issuer.
 
-**Fix.** None keeps both promises, since the tickets' room is finite. A share for each token would protect only other tokens, and was not tried.
+**Fix.** None keeps both promises. A shard can't tell a newcomer from the sender come back with the same token. So a rule that always has a ticket for a newcomer
+gives the sender any number of them. Each must be remembered for its life, and room is finite.
+
+A share for each program was tried: 16,384 each, and twice that for a shard. The test then passed, but a sender that connected twice shut others out as before, so it was not kept.
+Nor would a share for each token do, or any other count of tickets. In the same trial a program filled a shard with a list, issued **one** ticket for it, and left. After collection, another
+program's allocation there was refused. Promise 3 forbids freeing the list. Only quotas on what a token's tickets can reach would protect other tokens, and a mark does not know whose an object is.
 
 **Tests.** `LeftBehindTest`, expected to fail.
 

@@ -23,4 +23,4 @@ and the copy, whenever it is taken, has it or comes after that. What the copy ha
 transactions and failovers, and fails in all its 60 cases if the scan reads the object in place. So does `RewrittenEdgesTest`, which is unchanged.
 
 **Cost.** Format: disk version 6 and wire version 7, for a flag in each entry's first byte. Older entries are replayed as they were. Each of a leader's two traces holds
-up to 4 MiB of Java heap for the copy, and makes it at one go: 0.6 ms for the widest object, on a crowded machine.
+up to 4 MiB of Java heap for the copy, and makes it at one go: 0.6 ms for the widest object, on a crowded machine. There, to replace every reference of such an object during a mark took 21 to 34 ms in three runs, and 21 to 26 before.
