@@ -158,6 +158,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-ops-6](tester-ops-6.md) | in a secured cluster, one wrong clock kept everything down | fixed |
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
+| [tester-placement-1](tester-placement-1.md) | a collection on healthy shards stopped growing while another shard was down | fixed |
 | [tester-programs-1](tester-programs-1.md) | a call of several writes said that it had no effect, when it had some | fixed |
 | [tester-programs-2](tester-programs-2.md) | a record could be taken out of a sealed interface | fixed |
 | [tester-programs-3](tester-programs-3.md) | a program was not told that its collection had been deleted | fixed |
@@ -184,6 +185,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-12](tester-tools-12.md) | `recover --gone` gave up a left-out copy, and said that nothing could be lost | fixed |
 | [tester-tools-13](tester-tools-13.md) | `drain` said that a node with a left-out copy held nothing | fixed |
 | [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
+| [tester-tools-15](tester-tools-15.md) | two directories used up every program id between them | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |

@@ -39,7 +39,7 @@ public final class Place {
         return new Place(new Where(Where.Kind.NODE, node), null);
     }
 
-    /** On that shard while it has room, in the way of {@link #near}, and otherwise anywhere. */
+    /** On that shard while it answers, and has room in the way of {@link #near}. Otherwise anywhere. */
     public static Place preferShard(int shard) {
         return new Place(new Where(Where.Kind.PREFERRED, shard), null);
     }

@@ -33,6 +33,10 @@ public final class DirectoryState {
         return (epoch << PROGRAM_EPOCH_SHIFT) + random.nextInt(1 << (PROGRAM_EPOCH_SHIFT - 1));
     }
 
+    public static int epochOfProgram(int program) {
+        return program >> PROGRAM_EPOCH_SHIFT;
+    }
+
     public ClusterIdentity identity() {
         return identity;
     }

@@ -198,6 +198,23 @@ class ForcedApartTest {
         allocate(program, leaderOf(shard), shard);
     }
 
+    /** The forced directory jumps past each fence of this one's, and its programs bring that back to the shard. */
+    @Test
+    void aDirectoryThatKeepsBeingOvertakenDoesNotUseUpTheIds() {
+        ShardEntry shard = map.shards().getLast();
+        int highest = 1 << 27;
+        for (int round = 0; round < 60; round++) {
+            var fence = new ExpiredPrograms(ExpiredPrograms.pastLostIds(highest), new int[0]);
+            requireNonNull(cluster.node(leaderOf(shard)).shard(shard.id()))
+                    .gcCommandHandler()
+                    .command(new GcCommand.Open(fence), 0, _ -> {});
+            cluster.command(AdminCommand.COLLECT, "");
+            cluster.run(1000 * MS);
+            highest = Math.max(highest, join(cluster.coordinator()).program());
+        }
+        assertTrue(highest - (1 << 27) < 10 << 20, "ids up to " + highest);
+    }
+
     private JoinedMessage forceAndJoin(TestCluster other, String address) {
         other.run(5000 * MS);
         TestCluster.Answer answer = other.ask(address, Role.OPERATOR, AdminCommand.RECOVER, "0 force");

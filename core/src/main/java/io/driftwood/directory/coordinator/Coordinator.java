@@ -55,13 +55,13 @@ public final class Coordinator {
     private final RoomMonitor room;
     private final AdminCommandHandler commands;
     private final StatusService statusService;
+    private final ProgramSkips skips = new ProgramSkips();
     private @Nullable GcCoordinator gcCoordinator;
     private List<Shortage> shortages = List.of();
     private long nextDiagnosisNs;
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
-    private int skippedPrograms;
     private boolean adopting;
     private boolean stopped;
 
@@ -261,10 +261,10 @@ public final class Coordinator {
 
         @Override
         public void skipPrograms(int highestSeen) {
-            if (highestSeen <= Math.max(skippedPrograms, state.programs.highest())) return;
-            skippedPrograms = ExpiredPrograms.pastLostIds(highestSeen);
+            int next = skips.past(highestSeen, state, host.loop().nanoTime());
+            if (next == 0) return;
             LOG.warn("A shard knows of programs up to {}, which a lost entry admitted. They are expired", highestSeen);
-            proposals.commit(new DirectoryRecord.SkipPrograms(skippedPrograms), () -> {});
+            proposals.commit(new DirectoryRecord.SkipPrograms(next), () -> {});
         }
 
         @Override

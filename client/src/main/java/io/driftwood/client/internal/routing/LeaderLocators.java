@@ -38,6 +38,12 @@ public final class LeaderLocators {
         return locator != null && locator.isSilent();
     }
 
+    /** How long the shard has been silent, or 0. */
+    long silentNs(int shard) {
+        LeaderLocator locator = locators.find(shard);
+        return locator == null ? 0 : locator.silentNs();
+    }
+
     int count() {
         return locators.all().size();
     }

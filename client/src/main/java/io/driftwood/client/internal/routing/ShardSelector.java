@@ -26,6 +26,7 @@ public final class ShardSelector {
     private static final int PICKS_PER_STEP = 4096;
     private static final long STEP_NS = 1000 * MS;
     private static final long AVOID_FULL_NS = 500 * MS;
+    private static final long LONGER_THAN_AN_ELECTION_NS = 1000 * MS;
 
     private final ProgramLoop loop;
     private final ClusterMapCache maps;
@@ -132,11 +133,15 @@ public final class ShardSelector {
             case ANYWHERE -> pick(open, picks % AT_A_TIME);
             case NODE -> pick(byNode.getOrDefault(value, List.of()), 0);
             case SHARD -> value > 0 && isOpen.get((int) value) ? (int) value : NONE;
-            case PREFERRED -> value > 0 && isOpen.get((int) value) ? orRoomier((int) value) : pick(open, 0);
+            case PREFERRED -> value > 0 && isUsable((int) value) ? orRoomier((int) value) : pick(open, 0);
             case NEAR -> Refs.shard(forwarding.locationOf(value));
             case HOME -> Refs.shard(value);
             case ROOTS -> maps.routes().map().rootShard();
         };
+    }
+
+    private boolean isUsable(int shard) {
+        return isOpen.get(shard) && locators.silentNs(shard) < LONGER_THAN_AN_ELECTION_NS;
     }
 
     /** Says why {@link #choose} found nothing, and asks for a newer map in case that is why. */
