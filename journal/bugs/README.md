@@ -211,6 +211,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
+| [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exits while it is cut off takes with it a message that it had not yet put back | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |

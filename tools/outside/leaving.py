@@ -1,7 +1,7 @@
 """Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
 import time
 from nemesis import LEASE, Nemesis
-from rig import Box
+from rig import Box, Stuck
 
 
 class Leaving(Nemesis):
@@ -56,10 +56,22 @@ class Leaving(Nemesis):
             self._mend()
             box.drop()
             time.sleep(5)
+        if (how, trouble) == ("exits", "no network") and self._holds_out(program):
+            self._mend()
+            box.drop()
         self.rig.stop(program)
         self._mend()
         box.drop()
         if not leader.process: self.rig.start(leader)
+
+    def _holds_out(self, program):
+        """It must exit within a minute, unless it has said that it would lose messages by that."""
+        self.rig.ask_to_stop(program)
+        self._await(lambda: program.poll() is not None, 60)
+        if program.poll() is not None: return False
+        with open(f"{self.rig.home}/exits{program.life}.log") as log:
+            if "until it has put back messages" not in log.read(): raise Stuck(f"program {program.life} has not ended in 60 s")
+        return True
 
     def removed_collections(self):
         with self._beside("doomed"), self._beside("remover"):

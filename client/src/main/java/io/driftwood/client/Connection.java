@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
@@ -68,7 +69,9 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::leave));
+        // On its own loop it may be one of several programs, and is told when to stop waiting.
+        long patienceNs = ownLoop == null ? ChannelTable.PATIENT_CLOSE_NS : Long.MAX_VALUE;
+        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, patienceNs, this::leave));
         return closed.copy();
     }
 

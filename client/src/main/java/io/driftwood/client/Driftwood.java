@@ -213,8 +213,8 @@ public final class Driftwood implements AutoCloseable {
 
     /**
      * Lets go of every handle and leaves the cluster, after up to three seconds for takes that have left, or 30 for putting
-     * back messages that it has taken for nobody, or may have. Calls in flight fail with {@link ClosedException}. This also
-     * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
+     * back messages that it has taken for nobody, or may have. Calls in flight fail with {@link ClosedException}. When the
+     * JVM exits, the client is {@link #closeUnattended closed for you}, unless {@link Options#stayOpenAtExit} was asked for.
      *
      * @throws UnreturnedMessagesException with the messages that it could not put back, and the takes whose outcome it
      *     could not learn. It has closed all the same
@@ -222,6 +222,15 @@ public final class Driftwood implements AutoCloseable {
     @Override
     public void close() {
         membership.close();
+    }
+
+    /**
+     * The same, for a caller that would only log that exception, as a framework does. It goes to the {@link
+     * Thread#setDefaultUncaughtExceptionHandler default handler} instead. If none is set, this does not give up after 30
+     * seconds, but waits for as long as the messages may yet go back.
+     */
+    public void closeUnattended() {
+        membership.closeUnattended();
     }
 
     public CompletableFuture<Void> closeAsync() {

@@ -1,8 +1,8 @@
 package io.driftwood.client;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,18 +22,28 @@ final class ExitHook {
     /**
      * @param close gives a future that completes when the client has closed
      * @param nextTurn gives one that completes when its loop has done what was asked of it so far
+     * @param isHoldingOut whether it has messages that would be lost if the JVM went now (T2)
      */
-    ExitHook(Supplier<CompletableFuture<?>> close, Supplier<CompletableFuture<?>> nextTurn) {
-        thread = new Thread(() -> await(close.get(), nextTurn.get()), "driftwood-exit");
+    ExitHook(
+            Supplier<CompletableFuture<?>> close,
+            Supplier<CompletableFuture<?>> nextTurn,
+            BooleanSupplier isHoldingOut) {
+        thread = new Thread(() -> await(close.get(), nextTurn, isHoldingOut), "driftwood-exit");
     }
 
-    private static void await(CompletableFuture<?> closed, CompletableFuture<?> begun) {
-        try {
-            begun.orTimeout(BEGINS_MS, TimeUnit.MILLISECONDS).join();
-            closed.orTimeout(ENDS_MS, TimeUnit.MILLISECONDS).join();
-        } catch (CompletionException tooLong) {
-            LOG.warn("the JVM is exiting, and the client's loop is stuck");
+    private static void await(
+            CompletableFuture<?> closed, Supplier<CompletableFuture<?>> nextTurn, BooleanSupplier isHoldingOut) {
+        while (endsWithin(BEGINS_MS, nextTurn.get())) {
+            if (endsWithin(ENDS_MS, closed)) return;
+            if (!isHoldingOut.getAsBoolean()) break;
         }
+        LOG.warn("the JVM is exiting, and the client's loop is stuck");
+    }
+
+    private static boolean endsWithin(long ms, CompletableFuture<?> future) {
+        return future.handle((value, failure) -> true)
+                .completeOnTimeout(false, ms, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     void add() {

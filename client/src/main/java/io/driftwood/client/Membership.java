@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Which program a client is to its cluster. When that one expires (T3), it joins as another. The new one shares nothing
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
  *
- * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake.
+ * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake,
+ * and gives up on them only if it can hand them to somebody.
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
@@ -55,7 +56,7 @@ final class Membership {
         this.options = options;
         current = joinedAs(first, 0, options);
         exitHook = first.hasOwnLoop() && options.closesAtExit
-                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn())
+                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), this::isHoldingOut)
                 : null;
     }
 
@@ -221,6 +222,12 @@ final class Membership {
         return gone.thenRun(stranded::throwOnce);
     }
 
+    /** For a caller that would do nothing with the messages. Waits if it can. */
+    void closeUnattended() {
+        CompletableFuture<Void> done = closeUnheard();
+        if (current.connection.hasOwnLoop() && !isOnAnyLoop()) Waiter.awaitAlone(done, () -> {});
+    }
+
     private CompletableFuture<Void> closeUnheard() {
         beginClosing();
         return gone.thenRun(stranded::reportAsUncaught);
@@ -237,8 +244,23 @@ final class Membership {
         unused = gone.copy()
                 .orTimeout(ChannelTable.PATIENT_CLOSE_NS, TimeUnit.NANOSECONDS)
                 .whenComplete((nothing, tooLong) -> {
-                    if (tooLong != null) stopWaiting();
+                    if (tooLong == null) return;
+                    if (isHoldingOut())
+                        LOG.warn("the client can't close until it has put back messages that it took for nobody."
+                                + " It will go on trying. To kill it may lose them");
+                    stopWaitingUnlessHoldingOut();
                 });
+    }
+
+    /** Whether to stop waiting now would lose the messages in hand. */
+    private boolean isHoldingOut() {
+        return !gone.isDone() && !stranded.canBeHandedOver();
+    }
+
+    private void stopWaitingUnlessHoldingOut() {
+        // Somebody may yet call close, as from a shutdown hook.
+        if (isHoldingOut()) LATER.execute(this::stopWaitingUnlessHoldingOut);
+        else stopWaiting();
     }
 
     /** However many programs it has taken, a close has only so long. */

@@ -46,6 +46,11 @@ final class StrandedMessages {
         isHeard = true;
     }
 
+    /** Whether any of the program's code would be given them. If not, they would only be printed. */
+    synchronized boolean canBeHandedOver() {
+        return isHeard || Thread.getDefaultUncaughtExceptionHandler() != null;
+    }
+
     synchronized void throwOnce() {
         UnreturnedMessagesException failure = untold;
         untold = null;

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The program closed or expired with messages that no receive had, and that it could not put back. They are in this exception and
  * nowhere else, so handle them, or send them again. It comes from {@code close}, or after an expiry from their channel's next receive.
- * If the JVM's exit closes the client, or {@code close} is called on its loop, it goes to the handler of uncaught exceptions.
+ * If the client is {@link Driftwood#closeUnattended closed unattended}, or on its loop, it goes to the handler of uncaught exceptions.
  */
 public final class UnreturnedMessagesException extends DriftwoodException {
     private static final long serialVersionUID = 1;

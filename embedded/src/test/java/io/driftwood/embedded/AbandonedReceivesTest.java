@@ -205,7 +205,6 @@ class AbandonedReceivesTest {
     }
 
     @Test
-    @KnownBug("cut-off-exit")
     void evenIfItIsAwayUntilTheJvmHasGone() throws Exception {
         assertEquals(List.of(1L), leftByAnExitInAnOutageOf(PATIENCE.multipliedBy(2)));
     }

@@ -13,6 +13,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.UnreturnedMessagesException;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import java.io.BufferedReader;
@@ -144,6 +145,15 @@ class InheritedMessagesTest {
         assertEquals(List.of(), drain(channel));
     }
 
+    @Test
+    @KnownBug("cut-off-exit")
+    void andIfThereIsNoHandlerItGoesBackAllTheSame() throws Exception {
+        Ref channel = openChannel(Heir.UNHANDLED);
+        scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
+        expireAndExit(Heir.UNHANDLED);
+        assertEquals(List.of(1L), drain(channel));
+    }
+
     /** Returns what the consumer's handler printed. */
     private List<String> expireAndExit(String name) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -165,6 +175,9 @@ class InheritedMessagesTest {
 
     /** Is evicted while it reads the channel's first message, joins again, and leaves closing to the exit. */
     static final class Heir {
+        /** The channel for which it has no handler. */
+        static final String UNHANDLED = "unhandled";
+
         private Heir() {}
 
         static void main(String[] arguments) {
@@ -172,6 +185,7 @@ class InheritedMessagesTest {
                 if (e instanceof UnreturnedMessagesException unreturned)
                     unreturned.messages().forEach(each -> System.out.println("unreturned " + number(each.message())));
             });
+            if (arguments[0].equals(UNHANDLED)) Thread.setDefaultUncaughtExceptionHandler(null);
             String[] seeds = List.of(arguments).subList(1, arguments.length).toArray(String[]::new);
             Driftwood heap = Driftwood.connect(seeds);
             Scope scope = heap.scope(PATIENCE);

@@ -151,9 +151,9 @@ public final class ProgramProtocol implements Actor {
         lease.leave(why, boundary, then);
     }
 
-    /** The same, once it has put back the messages that it has taken for nobody (T2). */
-    public void closeInOrder(CallFailure why, Runnable then) {
-        channels.close(why, () -> close(why, then));
+    /** The same, once it has put back the messages that it has taken for nobody (T2), or has tried for so long. */
+    public void closeInOrder(CallFailure why, long patienceNs, Runnable then) {
+        channels.close(why, patienceNs, () -> close(why, then));
     }
 
     /** See {@link ChannelTable#stranded}. */

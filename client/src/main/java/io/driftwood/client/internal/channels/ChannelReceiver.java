@@ -147,6 +147,17 @@ final class ChannelReceiver {
         advance();
     }
 
+    /** Ends the receives that are still reading their messages, which might never finish. Those can then go back. */
+    void stopReading(CallFailure why) {
+        if (!kept.hasLent()) return;
+        // Or each of these in turn would be given a message to read.
+        waiters.removeIf(this::isGone);
+        while (waiters.size() > takes.size())
+            waiters.remove(waiters.size() - 1).caller.failed(why);
+        kept.failBorrowers(why);
+        advance();
+    }
+
     /** Whether it has no message, and none can come. */
     boolean isSettled() {
         return takes.isEmpty() && kept.count() == 0 && inherited.isEmpty();

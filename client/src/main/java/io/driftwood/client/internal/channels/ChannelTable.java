@@ -28,7 +28,7 @@ public final class ChannelTable {
     private static final long CALL_OFF_NS = 1000 * MS;
     private static final long CLOSE_NS = 3000 * MS;
 
-    /** After so long a silent program may have been expired, and then no message could go back. */
+    /** For how long a close tries to put messages back, if there is somebody to hand them to instead. */
     public static final long PATIENT_CLOSE_NS = 30_000 * MS;
 
     private final ProgramLoop loop;
@@ -140,10 +140,12 @@ public final class ChannelTable {
     /**
      * Takes no more messages. Runs the task when all that were taken have reached a caller or are back, or that has taken too long, or
      * the program has ended.
+     *
+     * @param patienceNs how long is too long, for messages that no receive wants
      */
-    public void close(CallFailure why, Runnable then) {
+    public void close(CallFailure why, long patienceNs, Runnable then) {
         afterClose.add(then);
-        if (closing == null) loop.afterEvenIfEnded(CLOSE_NS, this::stopWaitingForTakes);
+        if (closing == null) lookAgainSoon(why, patienceNs);
         closing = why;
         for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.close();
         if (loop.ended() != null || isSettled()) closed();
@@ -162,10 +164,15 @@ public final class ChannelTable {
         return receivers.values().stream().allMatch(ChannelReceiver::isSettled);
     }
 
-    /** Messages that no receive wants are worth a longer wait, since there may be nobody to hand them to, as when the JVM is exiting. */
-    private void stopWaitingForTakes() {
-        if (loop.ended() == null && receivers.values().stream().anyMatch(ChannelReceiver::hasUnwanted))
-            loop.afterEvenIfEnded(PATIENT_CLOSE_NS - CLOSE_NS, this::closed);
+    private void lookAgainSoon(CallFailure why, long patienceNs) {
+        loop.afterEvenIfEnded(CLOSE_NS, () -> stopWaitingForReceives(why, patienceNs - CLOSE_NS));
+    }
+
+    /** Only messages that no receive wants are worth a longer wait, since there may be nobody to hand them to. */
+    private void stopWaitingForReceives(CallFailure why, long patienceNs) {
+        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.stopReading(why);
+        boolean hasUnwanted = receivers.values().stream().anyMatch(ChannelReceiver::hasUnwanted);
+        if (loop.ended() == null && hasUnwanted && patienceNs > 0) lookAgainSoon(why, patienceNs);
         else closed();
     }
 

@@ -23,7 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages that the program has taken from one channel, and that no caller has yet (T2). It holds their references. */
 final class KeptMessages {
-    private static final int PUT_BACK_BYTES = 64 << 10;
+    /** As a rule all go back in one request, so that the program is not left for more round trips with the only copy of some. */
+    private static final int MAX_PUT_BACK_BYTES = 1 << 20;
+
+    private static final int MAX_PUT_BACK_MESSAGES = 4096;
+
+    /** A shard that has no room for all may have it for some. */
+    private static final int CAUTIOUS_PUT_BACK_BYTES = 64 << 10;
+
     private static final Comparator<TakenMessage> OLDEST_FIRST = Comparator.comparingLong(message -> message.number);
 
     private final Dispatcher dispatcher;
@@ -40,6 +47,7 @@ final class KeptMessages {
     private final List<TakenMessage> lent = new ArrayList<>();
 
     private @Nullable PutBack putBack;
+    private int putBackBytes = MAX_PUT_BACK_BYTES;
     private long lastNumber;
 
     KeptMessages(Dispatcher dispatcher, ProgramRoots roots, StrandedList stranded, long channel, Runnable changed) {
@@ -61,6 +69,10 @@ final class KeptMessages {
 
     boolean hasUnclaimed() {
         return !unclaimed.isEmpty();
+    }
+
+    boolean hasLent() {
+        return !lent.isEmpty();
     }
 
     /** Takes the image from the reply that is being read. */
@@ -106,6 +118,10 @@ final class KeptMessages {
         changed.run();
     }
 
+    void failBorrowers(CallFailure why) {
+        for (TakenMessage message : List.copyOf(lent)) if (message.borrower != null) message.borrower.failed(why);
+    }
+
     /** Begins to put back the unclaimed. The newest go first, since each goes ahead of all that the channel has. */
     void putBack(long deadlineNs) {
         if (isPuttingBack()) return;
@@ -115,7 +131,8 @@ final class KeptMessages {
         int bytes = 0;
         while (!unclaimed.isEmpty() && unclaimed.last().number > newestLent) {
             TakenMessage message = unclaimed.last();
-            if (isPuttingBack() && bytes + message.image().length > PUT_BACK_BYTES) break;
+            if (isPuttingBack() && bytes + message.image().length > putBackBytes) break;
+            if (returning.size() == MAX_PUT_BACK_MESSAGES) break;
             bytes += message.image().length;
             unclaimed.remove(message);
             returning.add(message);
@@ -132,7 +149,7 @@ final class KeptMessages {
                 .flatMap(Collection::stream)
                 .sorted(OLDEST_FIRST)
                 .forEach(message -> strand(message, returning.contains(message) ? unanswered : null));
-        for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(why.afterSending());
+        failBorrowers(why.afterSending());
         unclaimed.clear();
         lent.clear();
         returning.clear();
@@ -172,10 +189,12 @@ final class KeptMessages {
             changed.run();
         }
 
-        /** Unless it may have run, or the channel is gone, they are kept, and the receiver's next look tries again. */
+        /** Unless it may have run, or never can, they are kept, and the receiver's next look tries again. */
         @Override
         protected void onFailure(CallFailure failure) {
-            if (failure.mayHaveRun() || failure.kind() == CallFailure.Kind.FREED) {
+            CallFailure.Kind kind = failure.kind();
+            if (kind == CallFailure.Kind.HEAP_FULL) putBackBytes = CAUTIOUS_PUT_BACK_BYTES;
+            if (failure.mayHaveRun() || kind == CallFailure.Kind.FREED || kind == CallFailure.Kind.BAD_ARGUMENT) {
                 returning.sort(OLDEST_FIRST);
                 returning.forEach(message -> strand(message, failure.mayHaveRun() ? SentWrite.FORGOTTEN : null));
                 returning.forEach(KeptMessages.this::release);
