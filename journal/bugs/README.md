@@ -212,7 +212,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
-| [cut-off-exit](cut-off-exit.md) | a program that exits while it is cut off takes with it a message that it had not yet put back | **open** |
+| [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
+| [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back once its program has expired | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |

@@ -178,7 +178,7 @@ final class Membership {
             hasExpired = false;
             joining = null;
             var unused = next.left.thenAccept(this::programClosed);
-            if (closed) unused = next.closeAsync();
+            if (closed) closeProgram(next);
             adopt(next, current.rejoins + 1);
             rejoined.complete(null);
             if (closed) return;
@@ -237,11 +237,13 @@ final class Membership {
         if (closed) return;
         closed = true;
         rejoined.complete(null);
-        var unused = current.connection.closeAsync();
+        closeProgram(current.connection);
         if (isSeeking && !wantsSuccessor()) end();
-        if (exitHook != null) unused = gone.thenRun(exitHook::remove);
         if (!current.connection.hasOwnLoop()) return;
-        unused = gone.copy()
+        if (exitHook != null) {
+            var unused = gone.thenRun(exitHook::remove);
+        }
+        var unused = gone.copy()
                 .orTimeout(ChannelTable.PATIENT_CLOSE_NS, TimeUnit.NANOSECONDS)
                 .whenComplete((nothing, tooLong) -> {
                     if (tooLong == null) return;
@@ -250,6 +252,11 @@ final class Membership {
                                 + " It will go on trying. To kill it may lose them");
                     stopWaitingUnlessHoldingOut();
                 });
+    }
+
+    private void closeProgram(Connection connection) {
+        if (stranded.isHeard()) connection.engine.post(connection.engine.program::expectCallerOfClose);
+        var unused = connection.closeAsync();
     }
 
     /** Whether to stop waiting now would lose the messages in hand. */

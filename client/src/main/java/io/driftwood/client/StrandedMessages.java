@@ -46,6 +46,10 @@ final class StrandedMessages {
         isHeard = true;
     }
 
+    synchronized boolean isHeard() {
+        return isHeard;
+    }
+
     /** Whether any of the program's code would be given them. If not, they would only be printed. */
     synchronized boolean canBeHandedOver() {
         return isHeard || Thread.getDefaultUncaughtExceptionHandler() != null;

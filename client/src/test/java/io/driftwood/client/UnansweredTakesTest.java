@@ -195,7 +195,7 @@ class UnansweredTakesTest {
     void aCloseReportsWhatPointsToObjectsAndPutsBackTheRest() {
         abandonTwo();
         expireAndInherit();
-        heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        heir.reply(heir.one(MessageType.READ), took(image(id(2, 9))), took(FIRST));
         var closed = heir.heap.closeAsync();
         Sent putBack = heir.one(MessageType.WRITE);
         assertPutsBack(putBack, FIRST);
@@ -206,6 +206,28 @@ class UnansweredTakesTest {
                 List.of(id(2, 9)),
                 unreturned.stream().map(each -> each.message().view().getId(0)).toList());
         assertFalse(unreturned.get(0).mayBeBack());
+    }
+
+    @Test
+    void butNoEarlierMessageGoesBackToArriveAfterIt() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        assertEquals(
+                List.of(0L, id(2, 9)),
+                thrownByClose(heir).messages().stream()
+                        .map(each -> each.message().view().getId(0))
+                        .toList());
+        heir.none(MessageType.WRITE);
+    }
+
+    @Test
+    void unlessThereIsNoCallerToGiveThatTo() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        heir.heap.closeUnattended();
+        assertPutsBack(heir.one(MessageType.WRITE), FIRST);
     }
 
     @Test

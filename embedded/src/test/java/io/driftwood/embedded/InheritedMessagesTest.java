@@ -146,7 +146,7 @@ class InheritedMessagesTest {
     }
 
     @Test
-    @KnownBug("cut-off-exit")
+    @KnownBug("tester-out4-1")
     void andIfThereIsNoHandlerItGoesBackAllTheSame() throws Exception {
         Ref channel = openChannel(Heir.UNHANDLED);
         scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));

@@ -156,6 +156,11 @@ public final class ProgramProtocol implements Actor {
         channels.close(why, patienceNs, () -> close(why, then));
     }
 
+    /** See {@link ChannelTable#expectCaller}. */
+    public void expectCallerOfClose() {
+        channels.expectCaller();
+    }
+
     /** See {@link ChannelTable#stranded}. */
     public List<StrandedMessage> strandedMessages() {
         return channels.stranded();

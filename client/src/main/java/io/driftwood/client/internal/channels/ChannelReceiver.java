@@ -242,10 +242,21 @@ final class ChannelReceiver {
             if (inherited.isEmpty() || !table.isClosing()) return;
         }
         inherited.clear();
+        int handedOver = table.isCloseHeard() ? countThroughLastUnreturnable(all) : 0;
         for (StrandedMessage message : all) {
-            if (message.image() != null && message.outlivesProgram()) kept.add(message.image(), nobody -> false);
+            boolean goesBack = handedOver-- <= 0 && message.outlivesProgram();
+            if (goesBack && message.image() != null) kept.add(message.image(), nobody -> false);
             else table.stranded.add(message);
         }
+    }
+
+    /** If one from before that went back, it would arrive after it. */
+    private static int countThroughLastUnreturnable(List<StrandedMessage> all) {
+        for (int count = all.size(); count > 0; count--) {
+            StrandedMessage message = all.get(count - 1);
+            if (message.image() != null && !message.outlivesProgram()) return count;
+        }
+        return 0;
     }
 
     private void lookAfterKept() {

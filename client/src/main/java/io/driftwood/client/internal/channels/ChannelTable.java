@@ -45,6 +45,7 @@ public final class ChannelTable {
     final StrandedList stranded;
 
     private @Nullable CallFailure closing;
+    private boolean isCloseHeard;
 
     public ChannelTable(
             ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots, IntSupplier program) {
@@ -149,6 +150,15 @@ public final class ChannelTable {
         closing = why;
         for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.close();
         if (loop.ended() != null || isSettled()) closed();
+    }
+
+    /** Before {@link #close}: its caller will be given what is {@link #stranded}. */
+    public void expectCaller() {
+        isCloseHeard = true;
+    }
+
+    boolean isCloseHeard() {
+        return isCloseHeard;
     }
 
     /** The messages that the program had taken for nobody, or may have, and had not put back when it ended. */
