@@ -243,6 +243,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [running-program-snapshot](running-program-snapshot.md) | a program that was left running while every node went back to a snapshot was answered from the past | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stopped cycles | fixed |
+| [shuffled-wide-object](shuffled-wide-object.md) | shuffling the references of a very wide object often enough makes cycles give up | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
