@@ -221,6 +221,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [excused-past](excused-past.md) | a loss in the directory excused a program of a past that snapshots had undone | fixed |
 | [forgotten-recoveries](forgotten-recoveries.md) | three full restarts hid that a cluster had gone back to snapshots | fixed |
 | [founded-twice](founded-twice.md) | a shard that was founded after the snapshots, in both pasts, served a program of the undone one | fixed |
+| [false-overload](false-overload.md) | a cluster that had only become slow was taken for a full one | fixed |
 | [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |

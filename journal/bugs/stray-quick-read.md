@@ -11,7 +11,7 @@
 that is full. The window then became twice the program's own queue, again and again: 4,263 requests, where 90 were right.
 [busy-loop-window](busy-loop-window.md) was the same mistake, mended only for a full loop.
 
-**Fix.** Most of the interval's reads must have been quick.
+**Fix.** Most of the interval's reads must have been quick. (It now goes by their mean: see [false-overload](false-overload.md).)
 
 **Tests.** `AdmissionQueueTest.aFewQuickReadsAreNoSignOfASlowDisk`, and `OverloadTest`, unchanged. Both fail without the fix. In seeds 1 to 30, the least is now 20,831.
 

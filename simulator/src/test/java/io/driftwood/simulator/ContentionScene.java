@@ -43,7 +43,7 @@ final class ContentionScene implements AutoCloseable {
     final World world = new World(null);
     final SeededRandom random;
     final Cluster cluster;
-    private final SimulatedNetwork net;
+    final SimulatedNetwork net;
     private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
 
     final Program program;
@@ -151,7 +151,8 @@ final class ContentionScene implements AutoCloseable {
                 if (failure == null) tookMs.add((world.nowNs() - startNs) / MS);
                 else if (failure instanceof RefusedException || failure.getCause() instanceof RefusedException)
                     refused++;
-                else if (failure instanceof OutcomeUnknownException) unknown++;
+                else if (failure instanceof OutcomeUnknownException
+                        || failure.getCause() instanceof OutcomeUnknownException) unknown++;
                 else world.crashed(failure);
                 then.run();
             });

@@ -46,6 +46,14 @@ final class AdmissionQueue {
     /** New work is crowded out of a shard where it gets less than one of so many answers. */
     private static final int CROWDED_ANSWERS = 3;
 
+    /** A write that takes as long as so many reads has waited for a disk. On a full loop it takes two turns, and a read one. */
+    private static final int SLOW_WRITE_READS = 3;
+
+    /** The usual rate is the mean of about so many intervals. The window has room for this multiple of it. */
+    private static final int USUAL_INTERVALS = 8;
+
+    private static final double USUAL_HEADROOM = 1.25;
+
     private enum State {
         FLOWING,
         QUEUEING,
@@ -66,6 +74,9 @@ final class AdmissionQueue {
     private boolean isCrowdedOut;
     private double answersPerNs;
 
+    /** The mean rate while no queue stood. */
+    private double usualPerNs;
+
     /** Its part of {@link Backlog#excess}. */
     private int excess;
 
@@ -77,36 +88,34 @@ final class AdmissionQueue {
 
     private static final class Interval {
         final long startNs;
-        final long busyBeforeNs;
         int answers;
         int answersToNewWork;
         int reads;
-        int readsOnTarget;
+        long allReadsNs;
         int leastOutstanding;
         long leastReadNs = Long.MAX_VALUE;
         long leastWriteNs = Long.MAX_VALUE;
 
-        Interval(long startNs, long busyBeforeNs, int outstanding) {
-            this.busyBeforeNs = busyBeforeNs;
+        Interval(long startNs, int outstanding) {
             this.startNs = startNs;
             leastOutstanding = outstanding;
         }
 
         void noteReads(int count, long roundTripNs) {
             reads += count;
-            if (roundTripNs < TARGET_NS) readsOnTarget += count;
+            allReadsNs += count * roundTripNs;
             leastReadNs = Math.min(leastReadNs, roundTripNs);
         }
 
-        /** Most of them. A few slip through a leader that is full, whose writes are slow for the queue that we made. */
+        /** By their mean. A queue of the program's own making, in its loop or at the leader, holds up all but a few. */
         boolean areReadsQuickerThan(long writeNs) {
-            return 2 * readsOnTarget > reads && leastReadNs < writeNs / 8;
+            return allReadsNs < reads * Math.min(TARGET_NS, writeNs / SLOW_WRITE_READS);
         }
     }
 
     AdmissionQueue(Backlog backlog, long nowNs) {
         this.backlog = backlog;
-        interval = new Interval(nowNs, backlog.busyNs, 0);
+        interval = new Interval(nowNs, 0);
     }
 
     /** A1: whether a piece of new work may go at once, behind so many requests that are queued or in flight. */
@@ -188,7 +197,7 @@ final class AdmissionQueue {
     }
 
     /** @param underWay how many are left */
-    void answered(RequestFrame frame, int underWay, long nowNs) {
+    void answered(RequestFrame frame, int underWay, boolean awaitsWrites, long nowNs) {
         int outstanding = underWay + waiting.size();
         long roundTripNs = nowNs - frame.firstSentNs;
         recount(underWay);
@@ -200,6 +209,9 @@ final class AdmissionQueue {
         // There may be no further answer for a long time, and the next burst must not be taken for this queue.
         if (outstanding == 0 && state == State.QUEUEING) enter(State.FLOWING, nowNs);
         if (nowNs - interval.startNs < INTERVAL_NS) return;
+        // Slow writes may all span an interval. A window that was sized for its reads alone would have no room for
+        // them.
+        if (awaitsWrites && interval.leastWriteNs == Long.MAX_VALUE) return;
 
         measure(nowNs - interval.startNs);
         // A shard with no queue of its own may be where the work begins that swamps another.
@@ -210,12 +222,14 @@ final class AdmissionQueue {
         } else if (state == State.QUEUEING && interval.leastOutstanding < windowFor(floorNs) / 2) {
             enter(State.FLOWING, nowNs);
         }
-        interval = new Interval(nowNs, backlog.busyNs, outstanding);
+        interval = new Interval(nowNs, outstanding);
     }
 
     private void measure(long elapsedNs) {
         // One stall says little of what the shard can do, so a rate falls slowly.
         answersPerNs = Math.max((double) interval.answers / elapsedNs, 0.75 * answersPerNs);
+        if (state == State.FLOWING && interval.leastOutstanding <= window)
+            usualPerNs += ((double) interval.answers / elapsedNs - usualPerNs) / USUAL_INTERVALS;
         isCrowdedOut = CROWDED_ANSWERS * interval.answersToNewWork < interval.answers;
         long leastNs = interval.leastWriteNs != Long.MAX_VALUE ? interval.leastWriteNs : interval.leastReadNs;
         floorNs = Math.min(floorNs, leastNs);
@@ -223,12 +237,12 @@ final class AdmissionQueue {
         // What is slow with the least window is not of this program's making, and a larger one would get more done. But
         // in an overload it is of all programs' making, unless only writes are slow: one sync serves any number.
         boolean isLeast = state != State.FLOWING && window == MIN_WINDOW;
-        // A full loop makes writes slow too, and more work would only lengthen its turns.
-        boolean hasTimeToSpare = backlog.busyNs - interval.busyBeforeNs < elapsedNs / 2;
-        boolean areReadsQuick = hasTimeToSpare && interval.areReadsQuickerThan(leastNs);
+        boolean areReadsQuick = interval.areReadsQuickerThan(leastNs);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
         if (isLeast && areReadsQuick) floorNs = leastNs;
         window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);
+        // Or on a network that has become slow, the window itself would keep an overload going.
+        if (state != State.FLOWING) window = Math.max(window, (int) (USUAL_HEADROOM * usualPerNs * loadedFloorNs));
     }
 
     private int windowFor(long roundTripNs) {

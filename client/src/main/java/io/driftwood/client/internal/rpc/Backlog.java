@@ -22,9 +22,6 @@ final class Backlog {
     /** Until when the program is known to be in an overload, since one of the queues has shed. */
     long overloadedUntilNs;
 
-    /** How long all the loop's turns have taken. */
-    long busyNs;
-
     Backlog(long nowNs) {
         overloadedUntilNs = nowNs;
     }

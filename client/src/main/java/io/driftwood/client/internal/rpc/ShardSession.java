@@ -403,7 +403,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void settle(RequestFrame frame, Reader in) {
         remove(frame);
-        admission.answered(frame, underWay(), loop.now());
+        admission.answered(frame, underWay(), hasUnansweredWrites(), loop.now());
         for (SessionListener listener : listeners) listener.beginReply(frame);
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {

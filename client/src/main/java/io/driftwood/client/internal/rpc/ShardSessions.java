@@ -40,7 +40,6 @@ public final class ShardSessions {
     private @Nullable OutcomeHandler handler;
     private boolean ticking;
     private boolean inTurn;
-    private long turnBeganNs;
     private long lookedNs;
 
     /** As it came when the program joined (T5). */
@@ -120,7 +119,6 @@ public final class ShardSessions {
     }
 
     public void flush() {
-        if (inTurn) backlog.busyNs += loop.now() - turnBeganNs;
         inTurn = false;
         if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
         destinations.clear();
@@ -170,10 +168,7 @@ public final class ShardSessions {
      */
     public void midTurn() {
         loop.readClock();
-        if (!inTurn) {
-            turnBeganNs = loop.now();
-            lookedNs = turnBeganNs;
-        }
+        if (!inTurn) lookedNs = loop.now();
         inTurn = true;
         if (loop.now() - lookedNs < LONG_TURN_NS) return;
         for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();

@@ -26,12 +26,13 @@ class AdmissionQueueTest {
 
     @Test
     void aSlowDiskWidensTheWindow() {
-        assertTrue(mostPerTurn(18 * MS, 0) > 2 * mostPerTurn(MS, 0));
+        assertTrue(mostPerTurn(18 * MS, MS) > 2 * mostPerTurn(MS, MS));
     }
 
+    /** A write takes two of them, and a read one, unless it slips between two. */
     @Test
     void theProgramsOwnLongTurnsDoNot() {
-        assertEquals(mostPerTurn(MS, MS), mostPerTurn(18 * MS, MS));
+        assertEquals(mostPerTurn(MS, MS), mostPerTurn(18 * MS, 9 * MS));
     }
 
     @Test
@@ -39,20 +40,19 @@ class AdmissionQueueTest {
         AdmissionQueue queue = new AdmissionQueue(new Backlog(0), 0);
         for (long nowNs = MS; nowNs <= 600 * MS; nowNs += MS) {
             long tookNs = nowNs > 300 * MS ? 100 * MS : MS;
-            queue.answered(frame(false, nowNs - (nowNs % (10 * MS) == 0 ? MS : tookNs)), UNDER_WAY, nowNs);
-            queue.answered(frame(true, nowNs - tookNs), UNDER_WAY, nowNs);
+            queue.answered(frame(false, nowNs - (nowNs % (10 * MS) == 0 ? MS : tookNs)), UNDER_WAY, true, nowNs);
+            queue.answered(frame(true, nowNs - tookNs), UNDER_WAY, true, nowNs);
         }
-        assertEquals(mostPerTurn(MS, 0), queue.mostThisTurn(Integer.MAX_VALUE));
+        assertEquals(mostPerTurn(MS, MS), queue.mostThisTurn(Integer.MAX_VALUE));
     }
 
-    /** After 300 ms of quick answers, and 300 in which writes take so long. */
-    private static int mostPerTurn(long writeNs, long busyNsPerMs) {
-        Backlog backlog = new Backlog(0);
-        AdmissionQueue queue = new AdmissionQueue(backlog, 0);
+    /** After 300 ms of quick answers, and 300 in which writes take so long, and so do three reads in four. */
+    private static int mostPerTurn(long writeNs, long readNs) {
+        AdmissionQueue queue = new AdmissionQueue(new Backlog(0), 0);
         for (long nowNs = MS; nowNs <= 600 * MS; nowNs += MS) {
-            backlog.busyNs += busyNsPerMs;
-            queue.answered(frame(false, nowNs - MS), UNDER_WAY, nowNs);
-            queue.answered(frame(true, nowNs - (nowNs > 300 * MS ? writeNs : MS)), UNDER_WAY, nowNs);
+            boolean isLate = nowNs > 300 * MS && nowNs % (4 * MS) != 0;
+            queue.answered(frame(false, nowNs - (isLate ? readNs : MS)), UNDER_WAY, true, nowNs);
+            queue.answered(frame(true, nowNs - (nowNs > 300 * MS ? writeNs : MS)), UNDER_WAY, true, nowNs);
         }
         return queue.mostThisTurn(Integer.MAX_VALUE);
     }
