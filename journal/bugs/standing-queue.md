@@ -37,7 +37,20 @@ With writes of 13 ms, the longest was 896 ms when nodes were paused, and 601 whe
 | the next in line asks four times as often | 25 | 215 |
 
 None keeps a promise, and the last adds writes just when they are slow. To refuse sooner would shorten the waits, and fail calls that now succeed.
-It would take a shorter turn, such as a read that waits in the shard for the decision and brings the turn with it.
+
+Shorter turns were then built, and tried on 2,123 calls with no fault, in six seeds of the tests' slow scene:
+
+| | refused | median, ms | longest in each seed, ms |
+|---|---|---|---|
+| as it is | 122 | 771 | 1,824 to 1,983 |
+| a: a read that meets a lock waits in the shard for the decision | 104 | 731 | 1,910 to 1,964 |
+| b: the claim at a participant is withdrawn with the prepare | 68 | 735 | 1,818 to 1,947 |
+| b, and the claim at the home halfway through the first round | 69 | 732 | 1,928 to 1,980 |
+| c: a survey joins the turn of one that is waiting already | 58 | 653 | 1,734 to 1,961 |
+| a, b and c, and the next two in line ask eight times as often | 13 | 583 | 1,329 to 1,865 |
+
+None was kept, since even all together keep no promise. That takes turns of about half the length. But of a turn's 105 ms or so, by arithmetic, about 80 are the prepare, the decision and its delivery,
+each a pass through a log. The next in line could overlap those only by reading what is not decided, and then a body could see what never was. And for any length of turn there is a rate that is too high.
 
 **Tests.** `LedgerWaitsTest` passes with writes of 13 ms, and is expected to fail with 30.
 
