@@ -235,6 +235,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
+| [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |
 | [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |
 | [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |

@@ -347,7 +347,7 @@ final class ClusterMembership {
     void redirect(Link to, int id) {
         Group group = groups == null ? null : groups.replication.group(id);
         long term = group == null ? self.routes.term(id) : group.term();
-        int leader = group == null ? self.routes.leader(id) : group.leaderNode();
+        int leader = group == null ? self.routes.leader(id) : group.likelyLeaderNode();
         to.send(new RedirectMessage(term, leader == self.id() ? 0 : leader).frame(new Writer(), id));
     }
 

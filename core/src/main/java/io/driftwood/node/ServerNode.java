@@ -298,8 +298,8 @@ public final class ServerNode implements Actor {
             }
             case WHO_LEADS -> {
                 Group member = group(group);
-                if (member != null && member.leaderNode() != 0)
-                    from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
+                if (member != null && member.likelyLeaderNode() != 0)
+                    from.send(new RedirectMessage(member.term(), member.likelyLeaderNode()).frame(new Writer(), group));
             }
             case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE, PASSED_READ ->
                 nodeToShard(type, group, from, body);

@@ -69,7 +69,7 @@ final class DurableReplies {
             Held reply = held.removeFirst();
             if (reply.matchIndex == VOTE) {
                 member.sender().send(reply.to, reply.term, new VoteReplyMessage(true));
-                timer.voted();
+                timer.voted(reply.to);
             } else if (!isCoveredByNext(reply, durable)) {
                 appendOk.set(
                         reply.matchIndex,

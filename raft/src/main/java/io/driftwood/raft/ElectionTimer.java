@@ -24,6 +24,7 @@ final class ElectionTimer {
     private int campaigns;
     private int elections;
     private boolean goesFirst;
+    private int candidateNode;
 
     ElectionTimer(MemberContext member) {
         this.member = member;
@@ -39,6 +40,7 @@ final class ElectionTimer {
 
     void heard(Identity from) {
         leader = from;
+        candidateNode = 0;
         // The last frames of a process that has died may come after the news of it, and win it only a moment.
         boolean posthumous = from.equals(broken) && context.nowNs() - brokenNs < electionNs / 10;
         heardNs = context.nowNs() - (posthumous ? electionNs * 9 / 10 : 0);
@@ -72,6 +74,7 @@ final class ElectionTimer {
 
     /** Someone is a candidate. Each election that has failed gives the next one longer, in case disks are slow. */
     void electionBegan() {
+        candidateNode = 0;
         leader = null;
         campaignIn(jittered(electionNs / 3 << Math.min(elections++, MAX_DOUBLINGS)));
     }
@@ -81,8 +84,15 @@ final class ElectionTimer {
         elections = 0;
     }
 
-    void voted() {
-        if (leader == null) campaignAtNs = Math.max(campaignAtNs, context.nowNs() + jittered(electionNs / 3));
+    void voted(Identity candidate) {
+        if (leader != null) return;
+        candidateNode = candidate.node();
+        campaignAtNs = Math.max(campaignAtNs, context.nowNs() + jittered(electionNs / 3));
+    }
+
+    /** Whom it has voted for, until it hears from a leader or stops waiting for one. Otherwise 0. */
+    int candidateNode() {
+        return candidateNode;
     }
 
     /**
@@ -101,6 +111,7 @@ final class ElectionTimer {
 
     /** A pre-vote disturbs nobody, so it is soon tried again. */
     void campaigned() {
+        candidateNode = 0;
         campaignIn(jittered(Math.min(++campaigns, 10) * electionNs / 10));
     }
 

@@ -18,6 +18,11 @@ public interface Group {
     /** The node that this member takes for the leader, or 0. */
     int leaderNode();
 
+    /** R7: where to send others. During an election that is whom it has just voted for, who will have won before they arrive. */
+    default int likelyLeaderNode() {
+        return leaderNode();
+    }
+
     /** How many times an operator has forced this group on, at the risk of losing its latest entries. At most 15. */
     int epoch();
 

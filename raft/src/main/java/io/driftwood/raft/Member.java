@@ -469,12 +469,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (role instanceof Follower follower && follower.refusedBytes() > 0)
             return "its disk has no room for a copy of " + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
         if (role instanceof Leader leader && shared.mending().isEmpty()) return leader.problem();
-        if (recovery == null) return shared.mending();
-        String problem = recovery.problem();
-        String why = log.whySetAside();
-        return problem.isEmpty() || why == null
-                ? problem
-                : problem + "; its own copy is kept but not used, because " + why;
+        return recovery == null ? shared.mending() : recovery.problem();
     }
 
     void note(String event) {
@@ -546,6 +541,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         Identity followed = followedLeader();
         if (followed != null) return followed.node();
         return recovery == null ? 0 : recovery.leaderNode();
+    }
+
+    @Override
+    public int likelyLeaderNode() {
+        RaftPeer peer = role.peer();
+        return leaderNode() != 0 || peer == null ? leaderNode() : peer.timer().candidateNode();
     }
 
     @Override

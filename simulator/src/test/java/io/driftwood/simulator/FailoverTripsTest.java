@@ -100,6 +100,36 @@ class FailoverTripsTest {
         await(write);
     }
 
+    @Test
+    void aWriteGoesToTheWinnerBeforeItsVoterHasHeardFromIt() {
+        SimulatedHost old = leaderOf(SHARD).host();
+        pause(leaderOf(SHARD));
+        var write = heap.setLong(cells.getFirst(), 0, 1);
+        world.runFor(100 * MS);
+        Runnable letHear = net.stall(frame -> is(frame, RaftMessageType.APPEND));
+        // A member that has no leader also asks the others about one, in time.
+        net.drop(frame -> is(frame, RaftMessageType.RECOVERY_REPORT));
+        List<FrameInFlight> appends = record(frame -> is(frame, RaftMessageType.APPEND) && frame.from() != old);
+        List<FrameInFlight> writes = record(frame -> frame.type() == MessageType.WRITE && frame.to() != old);
+        assertTrue(world.runUntil(() -> !appends.isEmpty(), SECOND));
+        assertTrue(world.runUntil(() -> !writes.isEmpty(), 40 * MS));
+        assertEquals(appends.getFirst().from(), writes.getFirst().to());
+        letHear.run();
+        await(write);
+    }
+
+    @Test
+    void theEndOfAMoveIsNoticedWhileAnEarlierLookIsUnanswered() {
+        Runnable letMove = net.stall(frame -> frame.type() == MessageType.MOVE);
+        var move = heap.migrate(cells.getFirst(), Place.onShard(2));
+        world.runFor(100 * MS);
+        List<FrameInFlight> late = new ArrayList<>();
+        net.stall(frame -> frame.type() == MessageType.PROVISIONAL_REPLY && late.isEmpty() && late.add(frame));
+        assertTrue(world.runUntil(() -> !late.isEmpty(), SECOND));
+        letMove.run();
+        assertTrue(world.runUntil(move::isDone, 45 * MS));
+    }
+
     /** The voter that is first in line lacks the last entry. */
     @Test
     void aVoterThatHasShownItsShortLogIsSentTheRestAtOnce() {

@@ -126,6 +126,14 @@ public final class FullRestartRecovery {
     }
 
     public String problem() {
+        String problem = obstacle();
+        String why = log.whySetAside();
+        return problem.isEmpty() || why == null
+                ? problem
+                : problem + "; its own copy is kept but not used, because " + why;
+    }
+
+    private String obstacle() {
         if (decision == null) return "";
         if (!decision.missing().isEmpty()) return "it has no leader, and waits for nodes " + decision.missing();
         return decision.obstacle();

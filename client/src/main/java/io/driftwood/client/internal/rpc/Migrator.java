@@ -12,13 +12,20 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Starts a move, which its source then drives by itself (T4), and watches the source until it is over. */
 public final class Migrator {
     private static final long MAX_POLL_NS = 50 * MS;
 
+    /** Looks at a move overlap, or on a slow network its end would be noticed up to a round trip late. */
+    private static final int LOOKS_AT_ONCE = 3;
+
     private static final long MIN_CALL_OFF_NS = 2500 * MS;
     private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
+    private static final CallFailure OVER = CallFailure.refused("the move is over");
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
@@ -52,7 +59,9 @@ public final class Migrator {
         private final long home;
         private final Caller<Void> caller;
         private int destination;
+        private final Set<ObjectProbe> looks = new LinkedHashSet<>();
         private long lookedNs;
+        private long gapNs = MS;
 
         Move(long home, Caller<Void> caller) {
             super(19);
@@ -80,7 +89,8 @@ public final class Migrator {
                 if (!caller.hasGivenUp()) caller.overdue("the move to shard " + destination + " is not over yet");
             });
             lookedNs = loop.now();
-            watch(source, MS);
+            do watch(source);
+            while (!looks.isEmpty() && looks.size() < LOOKS_AT_ONCE);
         }
 
         /** The source does not say why, but it waits longer than this for a destination that is silent. */
@@ -90,32 +100,50 @@ public final class Migrator {
                     : CallFailure.refused("the move is off: shard " + destination + " did not answer, or had no room");
         }
 
-        private void watch(long source, long gapNs) {
+        private void watch(long source) {
             // From one look to the next, so that a slow answer is not followed by a pause as well.
             long delayNs = Math.max(0, lookedNs + gapNs - loop.now());
             lookedNs = loop.now() + delayNs;
+            gapNs = Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS));
             ObjectProbe probe = new ObjectProbe(home, source) {
                 @Override
                 void found(Presence presence, long next) {
-                    switch (presence) {
-                        case MOVING ->
-                            watch(source, Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
-                        case HERE -> caller.failed(whyItStayed());
-                        case FORWARDED, GONE -> {
-                            if (presence == Presence.FORWARDED) forwarding.put(home, next);
-                            caller.done(null);
-                        }
+                    if (!looks.remove(this)) return;
+                    if (presence == Presence.MOVING) {
+                        watch(source);
+                        return;
                     }
+                    stopWatching();
+                    if (presence == Presence.FORWARDED) forwarding.put(home, next);
+                    if (presence == Presence.HERE) caller.failed(whyItStayed());
+                    else caller.done(null);
                 }
 
                 @Override
                 protected void onFailure(CallFailure failure) {
+                    if (!looks.remove(this)) return;
                     // The move has begun, so nothing that befalls this read is a refusal of it.
-                    if (failure.kind() == CallFailure.Kind.REFUSED) watch(source, MAX_POLL_NS);
-                    else caller.failed(failure.afterSending());
+                    if (failure.kind() == CallFailure.Kind.REFUSED) {
+                        gapNs = MAX_POLL_NS;
+                        watch(source);
+                    } else {
+                        stopWatching();
+                        caller.failed(failure.afterSending());
+                    }
                 }
             };
+            looks.add(probe);
             dispatcher.submit(probe, loop.now() + FOR_EVER_NS, delayNs);
+        }
+
+        /** T1: a look that waited for a shard which had fallen silent would hold the object after the call has ended. */
+        private void stopWatching() {
+            List<ObjectProbe> rest = List.copyOf(looks);
+            looks.clear();
+            for (ObjectProbe look : rest) {
+                look.withdrawn = true;
+                dispatcher.fail(look, OVER);
+            }
         }
 
         @Override
