@@ -175,6 +175,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
 | [tester-client3-4](tester-client3-4.md) | objects of a type that was lost and declared again could not have their fields set | fixed |
+| [tester-client4-1](tester-client4-1.md) | a transaction that lost on a named root never got its turn | fixed |
 | [tester-forced-1](tester-forced-1.md) | after a recovery with a loss, a running program's puts went to leaves that were not in the tree | fixed |
 | [tester-forced-2](tester-forced-2.md) | after a recovery with a loss, programs disagreed about types | fixed |
 | [tester-forced-3](tester-forced-3.md) | an object whose migration was partly lost "kept moving" for ever | fixed |

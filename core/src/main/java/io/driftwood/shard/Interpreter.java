@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
@@ -439,6 +441,7 @@ final class Interpreter {
         long ref = operands.value(in);
         results.ref(old);
         if (!matches || ref == old) return;
+        if (!ignoresClaims) state.claims.checkUnclaimed(Refs.claimOnRoot(name.getBytes(UTF_8)));
         if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
             throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
         state.collector.barrier().onUnpin(old);

@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X9: nobody starves, with a deadline that is about 50 times a transaction's length. */
 class ContentionTest {
@@ -34,6 +37,24 @@ class ContentionTest {
             scene.runFor(10);
             assertNoneFailed(slow, adds);
             assertEquals(slow.done() + adds.done(), valueOf(scene, cell));
+        }
+    }
+
+    @ParameterizedTest(name = "by transactions: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSlowBodyGetsThroughWritesOfANamedRoot(boolean inTransactions) {
+        try (var scene = new ContentionScene(1)) {
+            Calls slow = scene.new Calls(heap -> heap.transact(tx -> tx.getRootAsync("current")
+                            .thenCompose(_ -> scene.sleep(50 * MS))
+                            .thenRun(() -> tx.replaceRoot("current", tx.create(Draft.of())))))
+                    .by(1, 200 * MS);
+            Calls quick = scene.new Calls(heap -> inTransactions
+                            ? heap.transact(tx -> tx.getRootAsync("current")
+                                    .thenRun(() -> tx.replaceRoot("current", tx.create(Draft.of()))))
+                            : heap.allocate(Draft.of()).thenCompose(made -> heap.replaceRoot("current", made)))
+                    .by(2, 0);
+            scene.runFor(10);
+            assertNoneFailed(slow, quick);
         }
     }
 

@@ -60,6 +60,11 @@ public final class Refs {
         return of(NAMES, index, 0);
     }
 
+    /** X9: stands for a named root in a claim. It is a name, and so no object's. Roots that share one only share a queue. */
+    public static long claimOnRoot(byte[] rootName) {
+        return name(0) | Integer.toUnsignedLong(Arrays.hashCode(rootName));
+    }
+
     public static boolean isName(long ref) {
         return shard(ref) == NAMES;
     }

@@ -17,6 +17,11 @@ public sealed interface Access {
     /** NULL for a named root. */
     long object();
 
+    /** X9: what a transaction queues for, if it loses here. */
+    default long claimed() {
+        return object();
+    }
+
     default boolean writes() {
         return true;
     }
@@ -187,6 +192,11 @@ public sealed interface Access {
 
     record ExpectRoot(byte[] name, long value) implements Access {
         @Override
+        public long claimed() {
+            return Refs.claimOnRoot(name);
+        }
+
+        @Override
         public long object() {
             return Refs.NULL;
         }
@@ -204,6 +214,11 @@ public sealed interface Access {
     }
 
     record SetRoot(byte[] name, long stored) implements Access {
+        @Override
+        public long claimed() {
+            return Refs.claimOnRoot(name);
+        }
+
         @Override
         public long object() {
             return Refs.NULL;

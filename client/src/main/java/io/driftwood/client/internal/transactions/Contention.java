@@ -6,6 +6,8 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.ClaimRequest;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.wire.Limit;
@@ -41,11 +43,13 @@ public final class Contention {
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
+    private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
     private long lastNumber;
 
-    public Contention(ProgramLoop loop, Dispatcher dispatcher, ForwardingCache forwarding) {
+    public Contention(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ForwardingCache forwarding) {
+        this.selector = selector;
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.forwarding = forwarding;
@@ -58,7 +62,7 @@ public final class Contention {
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
     public final class Contender {
         private final long deadlineNs;
-        /** What its attempts have used, and whether any wrote it. A body may go another way each time. */
+        /** The objects and named roots that its attempts have used, and whether any wrote it. A body may go another way each time. */
         private final Map<Long, Boolean> objects = new LinkedHashMap<>();
         /** The shards that may hold its claim. */
         private Set<Integer> claimedAt = Set.of();
@@ -115,9 +119,10 @@ public final class Contention {
         }
 
         private void note(Access access) {
-            if (access.needsHome() || access instanceof Access.ExpectType) return;
-            if (objects.size() < Limit.CLAIMED_OBJECTS.max() || objects.containsKey(access.object()))
-                objects.merge(access.object(), access.writes(), Boolean::logicalOr);
+            if (access instanceof Access.Send || access instanceof Access.ExpectType) return;
+            long claimed = access.claimed();
+            if (objects.size() < Limit.CLAIMED_OBJECTS.max() || objects.containsKey(claimed))
+                objects.merge(claimed, access.writes(), Boolean::logicalOr);
         }
 
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
@@ -162,9 +167,10 @@ public final class Contention {
                 round = this;
                 Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
                 objects.forEach((object, writes) -> {
-                    long location = forwarding.locationOf(object);
-                    byShard.computeIfAbsent(Refs.shard(location), shard -> new LinkedHashMap<>())
-                            .put(location, writes);
+                    boolean isRoot = Refs.isName(object);
+                    long location = isRoot ? object : forwarding.locationOf(object);
+                    int at = isRoot ? selector.choose(Where.ROOTS) : Refs.shard(location);
+                    byShard.computeIfAbsent(at, shard -> new LinkedHashMap<>()).put(location, writes);
                 });
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
