@@ -124,6 +124,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-calls-3](tester-calls-3.md) | messages whose lists were being read were put back in reverse order | fixed |
 | [tester-calls-4](tester-calls-4.md) | a move that was called off said that the heap was full | fixed |
 | [tester-calls-5](tester-calls-5.md) | a list's `set` on the client's loop threw after a second's rest | fixed |
+| [tester-calls-9](tester-calls-9.md) | a transaction did not wait at a full channel, and a map gave back a handle that it did not hold | fixed |
 | [tester-client-1](tester-client-1.md) | a collection's iterator that was asked again after a refusal skipped entries | fixed |
 | [tester-client-10](tester-client-10.md) | the example rejected the repeat of its own request | fixed |
 | [tester-client-2](tester-client-2.md) | a typed receive took a message, and then claimed no effect when its client closed or expired | fixed |

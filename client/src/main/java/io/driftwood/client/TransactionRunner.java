@@ -67,7 +67,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             } catch (ConflictException conflict) {
                 if (!retries) throw conflict;
                 engine.await(awaitTurn(conflict));
-            } catch (HeapFullException full) {
+            } catch (HeapFullException | ChannelFullException full) {
                 if (!seeksRoom) throw full;
                 engine.await(awaitRoom());
             } catch (CompletionException wrapped) {
@@ -117,7 +117,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     /**
-     * A commit that takes locks cannot wait at a full shard (X5), so it waits here, with none. The shard's limit may be about
+     * A commit that takes locks cannot wait at a full shard or channel (X5), so it waits here, with none. The shard's limit may be about
      * to rise. And the body runs again, since it may have chosen what to grow by a map from before the shard filled.
      */
     private CallFuture<Void> awaitRoom() {
@@ -125,8 +125,10 @@ final class TransactionRunner<T extends @Nullable Object> {
         return engine.after(roomPauseNs);
     }
 
-    private boolean maySeekRoom() {
-        return retries && engine.topology().hasRoom && engine.deadline(roomPauseNs) - seeksRoomUntilNs < 0;
+    private boolean maySeekRoom(@Nullable Throwable failure) {
+        boolean mayCome = failure instanceof ChannelFullException
+                || (failure instanceof HeapFullException && engine.topology().hasRoom);
+        return retries && mayCome && engine.deadline(roomPauseNs) - seeksRoomUntilNs < 0;
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
@@ -241,7 +243,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             } else if (failure == null && changes.onlyReads()) {
                 settleReadings(value, thrown);
             } else if (!(failure instanceof OutcomeUnknownException unknown)) {
-                seeksRoom = failure instanceof HeapFullException && maySeekRoom();
+                seeksRoom = maySeekRoom(failure);
                 settle(outcome, value, failure != null ? failure : thrown);
             } else if (changes.onlyReads()) {
                 settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));

@@ -241,7 +241,15 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     private synchronized void release() {
         if (!Files.exists(directory)) return;
-        clients.forEach(Driftwood::close);
+        try {
+            clients.forEach(Driftwood::close);
+        } finally {
+            // A client's close throws the messages that it could not put back.
+            stopAndDelete();
+        }
+    }
+
+    private void stopAndDelete() {
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
         ports.forEach(PORTS_IN_USE::remove);

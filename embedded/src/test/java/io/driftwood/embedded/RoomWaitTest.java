@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
-/** Promise 6: an asynchronous transaction that is waiting for room ends when its program does. */
+/** A transaction waits for room, and ends when its program does (promise 6). */
 class RoomWaitTest {
     private static final Duration DEADLINE = Duration.ofSeconds(8);
 
@@ -33,6 +33,31 @@ class RoomWaitTest {
     @Test
     void itEndsWhenTheProgramExpires() throws Exception {
         endsWith(ExpiredException.class, EmbeddedCluster::expire);
+    }
+
+    /** It can't wait at the channel, since it has locks elsewhere. */
+    @Test
+    void oneOfTwoRoundsWaitsForRoomInAChannel() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.start(3, 64)) {
+            cluster.awaitSettled();
+            Driftwood heap = cluster.connect();
+            Scope scope = heap.scope(Duration.ofSeconds(60));
+            List<Integer> shards = heap.nodes().stream()
+                    .flatMap(node -> node.shards().stream())
+                    .toList();
+            Ref order = scope.allocate(Place.onShard(shards.get(0)), Draft.of().longs(0));
+            Ref outbox = scope.openChannel(Place.onShard(shards.get(1)), 1);
+            scope.send(outbox, Draft.of().longs(1));
+
+            CompletableFuture<Boolean> sent = scope.async().transact(tx -> {
+                tx.setLong(order, 0, 1);
+                tx.send(outbox, Draft.of().longs(2));
+                return completedFuture(true);
+            });
+            Thread.sleep(600);
+            assertTrue(scope.receive(outbox, DEADLINE).isPresent());
+            assertTrue(sent.get());
+        }
     }
 
     private void endsWith(Class<? extends DriftwoodException> expected, BiConsumer<EmbeddedCluster, Driftwood> end)

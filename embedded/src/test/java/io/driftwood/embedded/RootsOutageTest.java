@@ -35,7 +35,8 @@ class RootsOutageTest {
             ClusterStatus status = cluster.status();
             List<Integer> victims = nodesOf(status, ROOTS_SHARD).subList(0, 2);
             var byRef = Stream.generate(() -> HeapMap.create(schema, String.class, Crate.class))
-                    .limit(1000)
+                    // New objects go to three shards at a time, and move on by one after some thousands.
+                    .limit(30_000)
                     .filter(map -> nodesOf(status, map.ref().homeShard()).stream()
                                     .filter(victims::contains)
                                     .count()

@@ -168,7 +168,7 @@ final class MapWriter<V> {
         List<Indexes.Kept<V>> kept = indexes.of(tx, found.tag());
         Ref next = value.record != null
                 ? tx.raw().create(Place.near(found.table()), tree.schema.encode(value.record))
-                : Handle.refOf(value.handle);
+                : value.handle == null ? null : tx.raw().keep(value.handle.ref()); // A later call may give it back.
         if (!kept.isEmpty()) {
             V before = found.view() != null ? tx.snapshot(found.view(), type).value() : read(tx, old);
             V after = value.record != null ? value.record : read(tx, value.handle);
