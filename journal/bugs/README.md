@@ -148,6 +148,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
+| [tester-manual-4](tester-manual-4.md) | the manual's way to give up a past wiped every other shard on the same nodes | fixed |
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
 | [tester-nodes-2](tester-nodes-2.md) | a leader whose disk was slower than its load never handed over | fixed |
 | [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
