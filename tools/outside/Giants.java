@@ -1,5 +1,7 @@
 import io.driftwood.client.*;
+import java.nio.file.*;
 import java.util.*;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -8,7 +10,7 @@ import java.util.stream.IntStream;
  */
 final class Giants {
     static final int LARGE = 4;
-    private static final int WIDTH = 100_000, SLOTS = 8, STRIDE = 2000;
+    private static final int WIDTH = 100_000, SHIFTED_WIDTH = 200_000, SLOTS = 8, STRIDE = 2000;
 
     static void start() {
         Program.start(1, 4000, Giants::large);
@@ -24,13 +26,42 @@ final class Giants {
         Program.start(2, 0, (world, scope) -> setSlotInTwoRounds(world, scope, Program.dice(SLOTS)));
     }
 
+    /** Drops the first field of an object of its own, again and again. Each of the rest has the only reference to a part on another shard, and a slip of the mark would free that. */
+    static void shift(Path ready, Path stop) throws Exception {
+        World world = Program.insist(Program::world);
+        try (Scope scope = Program.heap.scope(java.time.Duration.ofSeconds(20))) {
+            Ref table = createWide(scope, SHIFTED_WIDTH, i -> world.shard(i == 1 ? 1 : 2 + i % 3));
+            Files.createFile(ready);
+            while (!Files.exists(stop)) try (Scope brief = Program.heap.scope()) {
+                new Call("shifted", "shift").writing().run(() -> brief.transact(tx -> {
+                    View old = tx.read(table);
+                    tx.setFields(table, Draft.of().refs(IntStream.range(1, old.refCount()).mapToObj(old::getRef).toArray(Ref[]::new)));
+                    return null;
+                }));
+            } catch (Call.Failed _) {
+            }
+            World.each(1, _ -> new Call("shifted", "walk").with("many", true).run(() -> {
+                View left = scope.read(table);
+                for (int from = SLOTS; from < left.refCount(); from += STRIDE) {
+                    var parts = IntStream.range(from, Math.min(left.refCount(), from + STRIDE)).mapToObj(i -> scope.async().read(left.getRef(i))).toList();
+                    for (int i = 0; i < parts.size(); i++) Plans.check(Program.heap.await(parts.get(i)), SHIFTED_WIDTH - left.refCount() + from + i);
+                }
+                return null;
+            }));
+        }
+    }
+
     static Ref createLarge(Scope scope, Place place) {
         return scope.allocate(place, Draft.of().longs(0, 0).bytes(filler(0)));
     }
 
-    static Ref createWide(Scope scope, java.util.function.IntFunction<Place> place) {
-        Ref table = scope.allocate(place.apply(1), Draft.of(0, WIDTH, 0, 0));
-        for (int from = 0; from < WIDTH; from += STRIDE) {
+    static Ref createWide(Scope scope, IntFunction<Place> place) {
+        return createWide(scope, WIDTH, place);
+    }
+
+    private static Ref createWide(Scope scope, int width, IntFunction<Place> place) {
+        Ref table = scope.allocate(place.apply(1), Draft.of(0, width, 0, 0));
+        for (int from = 0; from < width; from += STRIDE) {
             try (Scope brief = Program.heap.scope(scope.deadline())) {
                 Batch make = brief.batch(place.apply(from / STRIDE)), store = brief.batch();
                 List<Ref> parts = IntStream.range(from, from + STRIDE).mapToObj(i -> make.allocate(Plans.part(i < SLOTS ? 0 : i))).toList();

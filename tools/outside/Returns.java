@@ -12,6 +12,8 @@ final class Returns {
     private static final String PREFIX = "tray-";
     private static final Duration WAIT = Duration.ofSeconds(1);
 
+    static volatile boolean isRestless;
+
     private final long number;
     private final Ref channel;
 
@@ -90,6 +92,25 @@ final class Returns {
                 }
             }
         }
+    }
+
+    /** Never rests from giving up receives, so whatever befalls it comes while messages are being taken or put back. */
+    static void giveUpUntilStopped(int shard, Path ready, Path stop) throws Exception {
+        isRestless = true;
+        List<Thread> threads = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            Scope scope = Program.heap.scope();
+            Returns tray = Program.insist(() -> fill(Program.insist(Program::world), scope, Place.onShard(shard)));
+            threads.add(Thread.ofPlatform().daemon().unstarted(() -> {
+                try {
+                    for (; !Files.exists(stop); Program.sleep(Program.dice(20))) tray.interruptWhileReading(scope);
+                } catch (InterruptedException _) {
+                }
+            }));
+        }
+        threads.forEach(Thread::start);
+        Files.createFile(ready);
+        for (Thread thread : threads) thread.join();
     }
 
     private void giveUp(Scope scope) throws InterruptedException {

@@ -1,7 +1,7 @@
 """Faults of disks: lost, old, damaged, failing, tight, and without power."""
 import contextlib, glob, os, signal, time
 from nemesis import Nemesis
-from rig import Stuck
+from rig import Stuck, sh
 
 
 class Disks(Nemesis):
@@ -14,6 +14,18 @@ class Disks(Nemesis):
     def old_disk(self):
         node = self._victim()
         self._copy_disk(node)
+        self.rig.kill(node)
+        self._lose_disk(node)
+        self.rig.start(node)
+
+    def old_disk_of_a_stopped_node(self):
+        """One directory of a backup is copied back, which is no restore."""
+        node = self._victim()
+        self.rig.kill(node, how=signal.SIGTERM)
+        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        self.rig.start(node)
+        self.rig.await_whole()
+        self._hold(1, 3)
         self.rig.kill(node)
         self._lose_disk(node)
         self.rig.start(node)
@@ -101,6 +113,15 @@ class Disks(Nemesis):
         self._hold(4, 6)
         for node in self.nodes:
             node.disk("-")
+
+    def slow_disk_beside_a_dead_node(self):
+        """Their shard can't do without the slow one."""
+        dead, slow = self.dice.sample(self._shard()[1], 2)
+        self.rig.kill(dead)
+        slow.disk("v")
+        self._hold(8, 12)
+        slow.disk("-")
+        self.rig.start(dead)
 
     def second_fault_during_refill(self):
         """One disk is lost, and something else goes wrong once it has begun to fill. No other disk is lost."""

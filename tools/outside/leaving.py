@@ -34,6 +34,39 @@ class Leaving(Nemesis):
         self._leave("closes", "an expiry behind it")
         self._leave("exits", "an eviction behind it")
 
+    def cut_off_in_mid_take(self):
+        """One program closes and one exits, behind a cut that began while they were giving up receives."""
+        self._leave_restless(self.dice.choice(["no network", "no answers"]))
+
+    def expire_in_mid_take(self):
+        self._leave_restless("an eviction")
+        self._leave_restless("a cut past its lease")
+
+    def _leave_restless(self, trouble):
+        shard, _ = self._shard()
+        box = self.spare_box = self.spare_box or Box(self.rig, 110)
+        programs = {how: self.rig.run("restless-" + how, shard, box) for how in ("closes", "exits")}
+        for how, program in programs.items():
+            self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble} in mid-take"
+            self.notes.setdefault("restless", []).append(program.life)
+            self._await_ready(program)
+        self._hold(0.5, 1)
+        if trouble == "an eviction":
+            for program in programs.values():
+                self.rig.evict(program)
+            time.sleep(2)
+        else:
+            box.deaf_to(self.nodes)
+            for node in self.nodes if trouble != "no answers" else ():
+                node.deaf_to([box])
+        if trouble == "a cut past its lease":
+            time.sleep(LEASE + 3)
+            self._mend()
+            box.drop()
+        self.rig.stop(*programs.values())
+        self._mend()
+        box.drop()
+
     def _leave(self, how, trouble):
         self.rig.await_whole()
         shard, (leader, *_) = self._shard()

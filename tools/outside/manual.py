@@ -47,12 +47,22 @@ def recover_without(rig, gone, wait):
     """Takes ids or addresses, and accepts any loss that it names. Whether it has finished."""
     names = "--gone=" + ",".join(map(str, gone))
     losses = re.search(r"--force --accept-loss ([\d,]+)", rig.command("recover", names).stdout)
+    if losses: rig.accepted_loss = True
     return rig.command("recover", names, "--force", f"--wait={wait}", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
 
 
 def force_directory(rig):
     """Whether it was done. It may be refused."""
     return rig.command("recover", "0", "--force").returncode == 0
+
+
+def force_shard(rig, shard):
+    return rig.command("recover", shard, "--force").returncode == 0
+
+
+def give_up(rig, shard):
+    """The writes that a forced recovery has left out."""
+    rig.command("recover", f"--give-up={shard}", "--force")
 
 
 def say_all_started(rig):
