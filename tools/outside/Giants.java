@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  */
 final class Giants {
     static final int LARGE = 4;
-    private static final int WIDTH = 100_000, SHIFTED_WIDTH = 200_000, SLOTS = 8, STRIDE = 2000;
+    private static final int WIDTH = 100_000, SHIFTED_WIDTH = 190_000, SLOTS = 8, STRIDE = 2000;
 
     static void start() {
         Program.start(1, 4000, Giants::large);
