@@ -24,15 +24,16 @@ class Leaving(Nemesis):
             self._leave("closes", trouble)
 
     def exit_with_kept_messages(self):
-        """It leaves closing to the JVM's exit."""
+        """It leaves closing to the JVM's exit. A bare one has no handler of uncaught exceptions."""
         for trouble in ("nothing wrong", "its leader killed", "a short cut", "no network"):
-            self._leave("exits", trouble)
+            self._leave("bare-exits", trouble)
+        self._leave("exits", "no network")
 
     def expire_with_kept_messages(self):
         """It lives on, joins again, receives again, and leaves."""
         self._leave("closes", "an eviction behind it")
         self._leave("closes", "an expiry behind it")
-        self._leave("exits", "an eviction behind it")
+        self._leave("bare-exits", "an eviction behind it")
 
     def cut_off_in_mid_take(self):
         """One program closes and one exits, behind a cut that began while they were giving up receives."""
@@ -89,7 +90,7 @@ class Leaving(Nemesis):
             self._mend()
             box.drop()
             time.sleep(5)
-        if (how, trouble) == ("exits", "no network") and self._holds_out(program):
+        if (how, trouble) == ("bare-exits", "no network") and self._holds_out(program):
             self._mend()
             box.drop()
         self.rig.stop(program)
@@ -102,7 +103,7 @@ class Leaving(Nemesis):
         self.rig.ask_to_stop(program)
         self._await(lambda: program.poll() is not None, 60)
         if program.poll() is not None: return False
-        with open(f"{self.rig.home}/exits{program.life}.log") as log:
+        with open(f"{self.rig.home}/bare-exits{program.life}.log") as log:
             if "until it has put back messages" not in log.read(): raise Stuck(f"program {program.life} has not ended in 60 s")
         return True
 
