@@ -36,7 +36,7 @@ class Leaving(Nemesis):
         self._leave("bare-exits", "an eviction behind it")
 
     def cut_off_in_mid_take(self):
-        """One program closes and one exits, behind a cut that began while they were giving up receives."""
+        """One program closes and two exit, behind a cut that began while they were giving up receives. The one with no handler may wait for the cut to end."""
         self._leave_restless(self.dice.choice(["no network", "no answers"]))
 
     def expire_in_mid_take(self):
@@ -46,7 +46,7 @@ class Leaving(Nemesis):
     def _leave_restless(self, trouble):
         shard, _ = self._shard()
         box = self.spare_box = self.spare_box or Box(self.rig, 110)
-        programs = {how: self.rig.run("restless-" + how, shard, box) for how in ("closes", "exits")}
+        programs = {how: self.rig.run("restless-" + how, shard, box) for how in ("closes", "exits", "bare-exits")}
         for how, program in programs.items():
             self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble} in mid-take"
             self.notes.setdefault("restless", []).append(program.life)
@@ -64,9 +64,12 @@ class Leaving(Nemesis):
             time.sleep(LEASE + 3)
             self._mend()
             box.drop()
-        self.rig.stop(*programs.values())
+        self.rig.ask_to_stop(*programs.values())
+        self.rig.stop(programs["closes"], programs["exits"])
+        time.sleep(5)
         self._mend()
         box.drop()
+        self.rig.stop(programs["bare-exits"])
 
     def _leave(self, how, trouble):
         self.rig.await_whole()
