@@ -149,6 +149,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
 | [tester-manual-4](tester-manual-4.md) | the manual's way to give up a past wiped every other shard on the same nodes | fixed |
+| [tester-moves-1](tester-moves-1.md) | on a full shard, a move to an unreachable shard was never called off | fixed |
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
 | [tester-nodes-2](tester-nodes-2.md) | a leader whose disk was slower than its load never handed over | fixed |
 | [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
@@ -189,6 +190,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-13](tester-tools-13.md) | `drain` said that a node with a left-out copy held nothing | fixed |
 | [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
 | [tester-tools-15](tester-tools-15.md) | two directories used up every program id between them | fixed |
+| [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |

@@ -8,7 +8,7 @@
 
 **Cause.** The source froze the object before the destination had said anything, and no step gave up. A reference names the birthplace, whose forwarder is the only way on.
 
-**Fix.** A leader logs `CALL_OFF` for the moves to a shard that has answered for none in 3 s, or longer for a large object. The object thaws. Its references are copied and pinned until the destination has answered `DROP`, since that may have saved the body. A source with no room even for those leaves it frozen. To find a moved object without its birthplace would take a second index of all moves, on other nodes, or rewriting every reference to it. That was not tried.
+**Fix.** A leader logs `CALL_OFF` for the moves to a shard that has answered for none in 3 s, or longer for a large object. The object thaws. Its references are copied and pinned until the destination has answered `DROP`, since that may have saved the body. Those copies may pass a full shard's limit by a thirty-second, up to 8 MiB ([tester-moves-1](tester-moves-1.md)). A source with no room even then leaves the object frozen, which `FullShardMovesTest` has as a known bug. To find a moved object without its birthplace would take a second index of all moves, on other nodes, or rewriting every reference to it. That was not tried.
 
 **Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. On real processes the write that was always refused is now done, and the read is still refused.
 

@@ -149,11 +149,11 @@ final class Slots {
     }
 
     /**
-     * H2. A forced recovery may have lost allocations whose references are still held elsewhere. It raises the epoch,
+     * H2. A forced recovery may have lost allocations whose references are still held elsewhere. It raises the base,
      * so that no generation given out afterwards can be one of theirs.
      */
-    int occupy(int slot, int epoch) {
-        long generation = Math.max(get(slot) & GENERATION, (long) epoch << Refs.COUNT_BITS) + 1;
+    int occupy(int slot, int baseGeneration) {
+        long generation = Math.max(get(slot) & GENERATION, baseGeneration) + 1;
         check(generation <= GENERATION && !live.get(slot), "H1: a reference is given out once");
         restore(slot, generation | LIVE);
         return (int) generation;

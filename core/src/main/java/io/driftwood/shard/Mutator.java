@@ -59,7 +59,20 @@ final class Mutator {
 
     /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
     void withOverdraft(Runnable change) {
-        overdraftBytes = Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
+        overdraw(mostOverdraftBytes(), change);
+    }
+
+    /** For a change that can wait. It leaves the other half to messages that go back, which could be lost (T2). */
+    void withHalfOverdraft(Runnable change) {
+        overdraw(mostOverdraftBytes() / 2, change);
+    }
+
+    private long mostOverdraftBytes() {
+        return Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
+    }
+
+    private void overdraw(long bytes, Runnable change) {
+        overdraftBytes = bytes;
         try {
             change.run();
         } finally {

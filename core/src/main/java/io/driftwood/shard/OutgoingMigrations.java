@@ -20,7 +20,8 @@ final class OutgoingMigrations {
     /** So that one unreachable destination cannot take every place. */
     private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
 
-    private static final int EPOCH_SHIFT = 48;
+    /** A move's number is the count of moves, plus the heap's base generation shifted by this. */
+    private static final int BASE_SHIFT = 28;
 
     private final Heap heap;
     private final ShardCollector collector;
@@ -45,8 +46,9 @@ final class OutgoingMigrations {
         if (moves.size() == MAX_MOVES) throw RequestFailure.busy(Limit.MIGRATIONS);
         if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
         // M2: the destination remembers every move since the oldest, which a third shard that is down can hold up.
-        long oldest = oldestTo(destination) & ((1L << EPOCH_SHIFT) - 1);
-        if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
+        long oldest = oldestTo(destination);
+        long sinceOldest = (started - oldest) & ((1L << BASE_SHIFT) - 1);
+        if (oldest != 0 && sinceOldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
             throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
         long id = nextId();
         started++;
@@ -59,9 +61,9 @@ final class OutgoingMigrations {
         hasNews = true;
     }
 
-    /** With the epoch, so that a forced recovery does not reuse the number of a move that it lost. */
+    /** H2: a forced recovery must not reuse the number of a move that it lost, or it would be given that move's copy. */
     long nextId() {
-        return ((long) heap.epoch() << EPOCH_SHIFT) | (started + 1);
+        return ((long) heap.baseGeneration() << BASE_SHIFT) + started + 1;
     }
 
     /** Takes back {@link #start}, in the same request. What it told the collector only keeps more alive. */
@@ -132,13 +134,16 @@ final class OutgoingMigrations {
     /**
      * Thaws an object whose copy has not been acknowledged. The destination may have saved one, or may yet, so what the body
      * pointed to stays pinned until it has answered. A shard that has no room for that leaves the object frozen.
+     *
+     * @param mayOverdraw not in an entry from before disk version 6, which must do what it did then
      */
-    void callOff(long id) {
+    void callOff(long id, boolean mayOverdraw) {
         Move move = moves.get(id);
         if (move == null || move.stage != Move.Stage.SAVE) return;
         int slot = Refs.slot(move.object);
         try {
-            move.copy = copyReferences(slot);
+            if (mayOverdraw) mutator.withHalfOverdraft(() -> move.copy = copyReferences(slot));
+            else move.copy = copyReferences(slot);
         } catch (RequestFailure full) {
             mutator.rollBack();
             return;

@@ -28,7 +28,9 @@ enum RecordKind implements Coded {
     /** The body of an INQUIRE frame, at the transactions' home. */
     INQUIRE(8),
     /** {@code move:i64}: its destination has not saved a copy in time, and the object stays here. */
-    CALL_OFF(12);
+    CALL_OFF(12),
+    /** {@code count:i32}: where the epoch's generations begin (H2). It is the first record of the epoch's first entry. */
+    EPOCH_START(13);
 
     /** Set in the first byte of every entry that was made since that version of the disk's format. */
     static final int SINCE_VERSION_5 = 0x80;

@@ -181,11 +181,12 @@ public final class Shard implements StateMachine {
             case WRITE -> applyWrite(record.i32(), record);
             case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
             case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
-            case CALL_OFF -> state.outgoing.callOff(record.i64());
+            case CALL_OFF -> state.outgoing.callOff(record.i64(), state.entryVersion >= 6);
             case DELIVER -> state.participant.applyDeliveries(record);
             case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
             case COLLECTOR -> state.collector.apply(record);
+            case EPOCH_START -> state.heap.startEpochAt(record.i32());
             case PEERS -> state.peers.read(record);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i32());

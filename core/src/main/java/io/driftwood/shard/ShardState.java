@@ -39,8 +39,8 @@ final class ShardState implements RootProvider {
 
     long entries;
 
-    /** Whether the entry that is being applied was logged under disk version 4. */
-    private boolean isOldEntry;
+    /** The disk version under which the entry that is being applied was logged. */
+    int entryVersion;
 
     ShardState(int id, ShardContext context) {
         observer = context.observer();
@@ -63,10 +63,9 @@ final class ShardState implements RootProvider {
         entries++;
         int first = entry.u8();
         int epoch = first & ~(RecordKind.SINCE_VERSION_5 | RecordKind.SINCE_VERSION_6);
-        isOldEntry = first == epoch;
-        int diskVersion = (first & RecordKind.SINCE_VERSION_6) != 0 ? 6 : isOldEntry ? 4 : 5;
-        collector.edges().beginEntry(diskVersion);
-        if (diskVersion >= 6) heap.shareGenerations();
+        entryVersion = (first & RecordKind.SINCE_VERSION_6) != 0 ? 6 : first == epoch ? 4 : 5;
+        collector.edges().beginEntry(entryVersion);
+        if (entryVersion >= 6) heap.shareGenerations();
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);
             collector.giveUpCycle();
@@ -103,7 +102,7 @@ final class ShardState implements RootProvider {
 
     @Override
     public void fenced(ExpiredPrograms fence) {
-        sessions.fenced(fence, isOldEntry);
+        sessions.fenced(fence, entryVersion == 4);
         home.fenced(fence);
     }
 

@@ -44,6 +44,7 @@ final class ModelState {
 
     private final BitSet liveSlots = new BitSet();
     boolean isPuttingBack;
+    private boolean isCallingOff;
     long departures;
     long clockMs;
     private long bytes;
@@ -145,7 +146,8 @@ final class ModelState {
     }
 
     private void charge(int more) {
-        if (more > 0 && bytes + more > limitBytes + (isPuttingBack ? limitBytes / 16 : 0))
+        if (more > 0
+                && bytes + more > limitBytes + (isPuttingBack ? limitBytes / 16 : isCallingOff ? limitBytes / 32 : 0))
             throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }
@@ -169,8 +171,10 @@ final class ModelState {
         List<Long> refs = get(move.object).refs();
         ModelObject pinned = ModelObject.empty(ObjectLayout.BEFORE_IMAGE, refs.size(), 0);
         for (int field = 0; field < refs.size(); field++) pinned = pinned.withRef(field, refs.get(field));
+        isCallingOff = true;
         departing.put(
                 id, new Departure(refs.isEmpty() ? Refs.NULL : put(create(), pinned), move.home, Move.Stage.DROP));
+        isCallingOff = false;
     }
 
     boolean isFrozen(long ref) {

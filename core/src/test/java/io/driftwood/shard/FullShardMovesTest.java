@@ -1,0 +1,77 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** T4: a full shard's moves to a silent one. To call one off takes room for a copy of the object's references. */
+class FullShardMovesTest implements ShardObserver {
+    private static final int LIMIT_BYTES = 64 << 10;
+
+    private final Rig rig = new Rig(LIMIT_BYTES);
+    private final List<byte[]> entries = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Override
+    public void applying(int shard, long count, byte[] entry, int offset, int length) {
+        entries.add(Arrays.copyOfRange(entry, offset, offset + length));
+    }
+
+    @Test
+    void theObjectThawsAndCanBeUnlinked() {
+        assertEquals(Outcome.OK, unlink(stuckObject(1)));
+    }
+
+    @Test
+    @KnownBug("shards-4")
+    void soDoesOneWhoseReferencesTakeMoreThanTheOverdraft() {
+        assertEquals(Outcome.OK, unlink(stuckObject(LIMIT_BYTES / 8 / Long.BYTES)));
+    }
+
+    @Test
+    void aLogOfVersion5LeavesItFrozenAsItDid() {
+        rig.leaderObserver = this;
+        stuckObject(1);
+        Shard old = rig.newMember();
+        for (byte[] entry : entries) {
+            entry[0] = (byte) RecordKind.SINCE_VERSION_5;
+            old.apply(Reader.of(entry));
+        }
+        assertEquals(rig.leader.objects().length - 1, old.objects().length, "it has made no copy");
+        old.close();
+    }
+
+    private long stuckObject(int refs) {
+        rig.collects = false;
+        long[] fields = new long[refs];
+        fields[0] = rig.allocate();
+        long object = rig.allocate(fields);
+        Outcome outcome = Outcome.OK;
+        while (outcome == Outcome.OK) outcome = Outcome.read(rig.write(Rig.allocation(new Writer())));
+        assertEquals(Outcome.HEAP_FULL, outcome);
+        rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+        rig.nowNs += 4_000_000_000L;
+        rig.settle();
+        rig.settle();
+        return object;
+    }
+
+    private Outcome unlink(long object) {
+        return Outcome.read(
+                rig.write(new Writer().code(Op.SET_REF).i64(object).i32(0).i64(Refs.NULL)));
+    }
+}

@@ -1,0 +1,25 @@
+# tester-tools-16: a shard that was forced twice into the same epoch gave one reference to two objects
+
+**Status.** Fixed, but for a chance of about 1 in 500,000 each time that it is so forced.
+
+**Found by** a tester, on real processes.
+
+**How it showed.** Two sites were down in turn. At each the directory was forced, and then a shard, both times into epoch 1. Each made an object, and both were `2:0:1048577`.
+The operator kept the later past. A field on a healthy shard, which pointed to the first object, then led to the second.
+
+**Cause.** A forced directory may not know of an earlier order, and an epoch's generations began at a fixed number. It is [recovery-5](recovery-5.md) for shards.
+So did the numbers of its migrations, and a destination answers a number that it has seen with the copy that it made then.
+
+**Fix.** The leader that begins an epoch draws where its generations and its moves' numbers begin, among 524,288 places, and logs that first (`EPOCH_START`, H2).
+No slot's generation ever falls, so H1 and H6 hold as they did.
+
+**What chance remains.** A given reference of the past that was left out names an object of the other, at a given time, with a chance of about 1 in 524,288.
+That it ever does is more likely where slots are used again: about (m + n) in 524,288, if its slot's count rose by m in the one past and by n in the other, and H6 can raise a count by more than one.
+All slots have the same start, so it is one draw and not one for each. Two sides that hear nothing of each other could be sure only by sharing out a reference's 20 bits beforehand, and there are more possible sides than that allows.
+
+**Eviction.** The second order evicts nobody if its logs show no loss, and that stays. Its directory does not know the programs of the other, so it could not name them. One that has seen the other past is expired by the shard itself (F7).
+
+**Tests.** Two cases of `ForcedTwiceTest` fail without the fix. On real processes the field now reports "freed". An earlier run gave two different references, and then never got to that read: another cluster had taken the port of a stopped node.
+
+**Cost.** A record in a shard's log and four bytes in its checkpoint, within disk version 6. After a forced recovery a slot may be retired after 524,288 objects, and not a million.
+If a shard serves on in an epoch that it was forced into twice, and drew the lower start, the shards that heard from its other past refuse its migrations, as if they were full, until it is forced again. The objects stay where they are.
