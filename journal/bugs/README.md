@@ -218,6 +218,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
+| [forced-twice-types](forced-twice-types.md) | if the roots' shard was forced twice into the same epoch, two types could get one number | fixed |
+| [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back once its program has expired | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
@@ -256,7 +258,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
 | [stale-laggard](stale-laggard.md) | a new leader resent all that a voter had lacked long before | fixed |
 | [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |
-| [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
 | [standing-queue](standing-queue.md) | when writes are slow, transactions on a few shared objects queue until their deadline | **open** |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |

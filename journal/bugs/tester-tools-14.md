@@ -1,6 +1,6 @@
 # tester-tools-14: status said that a recovery under disk version 4 had left out entries, which it could not know
 
-**Status.** Fixed.
+**Status.** Fixed, as far as the disk allows: the false statement is gone, and the wait for an operator stays.
 
 **Found by** a tester, on real processes.
 

@@ -1,6 +1,7 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** Open. What is left can't be fixed without breaking another promise.
+**Status.** Open. Gaps 1, 3, 4 and 6 below can't be closed without breaking another promise, nor can 2 while the directory is down. That was checked independently.
+Gap 5, and 2 while the directory is up, are trade-offs.
 
 **Found by** review.
 

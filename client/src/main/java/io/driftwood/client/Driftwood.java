@@ -169,6 +169,11 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().hasHadLoss;
     }
 
+    /** The same for whether a directory that was forced on has yet to be told that every node has been started. */
+    public boolean awaitsNodes() {
+        return engine().topology().awaitsNodes;
+    }
+
     /** The same for whether this thread may make blocking calls. */
     public boolean mayBlock() {
         return !engine().isOnLoop();

@@ -14,6 +14,7 @@ final class Topology {
     final int rootShard;
     final int rootEpoch;
     final boolean hasHadLoss;
+    final boolean awaitsNodes;
     final List<Node> nodes;
     /** Whether any open shard is not full. */
     final boolean hasRoom;
@@ -27,6 +28,7 @@ final class Topology {
         ClusterMap.ShardEntry roots = map.shard(rootShard);
         rootEpoch = roots == null ? 0 : roots.epoch();
         hasHadLoss = map.lost().lastEvicted() != 0;
+        awaitsNodes = map.lost().awaited();
         nodeOfShard = new int
                 [1
                         + map.shards().stream()

@@ -16,6 +16,7 @@ import io.driftwood.client.FreedException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -457,6 +459,41 @@ class AfterALossTest {
         return Handle.of(type, scope.raw().redeem(ticket));
     }
 
+    /** Nodes that the directory has not heard from may have forced the same shard, and given the next number to another type. */
+    @Test
+    void noTypeIsNewUntilEveryNodeHasBeenStarted() {
+        Schema.declare(running, Booking.class);
+        cluster.awaitCollection();
+        int[] directory = cluster.status().directory().nodes();
+        List<Integer> lost = IntStream.concat(Arrays.stream(roots.nodes(), 0, 2), Arrays.stream(directory))
+                .filter(node -> node != roots.nodes()[2])
+                .distinct()
+                .limit(4)
+                .boxed()
+                .toList();
+        lost.forEach(node -> cluster.node(node).kill());
+        try (Operator operator = Operator.connect(cluster.options())) {
+            await(() -> force(operator, 0));
+            await(() -> cluster.status().coordinator() != 0);
+            lost.subList(2, 4).forEach(node -> cluster.node(node).start());
+            await(() -> force(operator, roots.id()));
+        }
+        await(() -> running.rootEpoch() == 1 && group(roots.id()).leader() != 0);
+
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Booking.class);
+        assertThrows(RefusedException.class, () -> Schema.declare(later, Refund.class));
+        sayAllStarted(later);
+        Schema.declare(later, Refund.class);
+    }
+
+    private void sayAllStarted(Driftwood listener) {
+        try (Operator operator = Operator.connect(cluster.options())) {
+            if (listener.awaitsNodes()) operator.ask(AdminCommand.RECOVER, "all-started force");
+        }
+        await(() -> !listener.awaitsNodes());
+    }
+
     private void lose(Runnable writes) {
         int[] nodes = roots.nodes();
         cluster.awaitCollection();
@@ -469,6 +506,7 @@ class AfterALossTest {
             await(() -> force(operator, roots.id()) || (force(operator, 0) && force(operator, roots.id())));
         }
         await(() -> running.rootEpoch() == 1 && group(roots.id()).leader() != 0);
+        sayAllStarted(running);
     }
 
     /** Other shards have lost their majorities with it. */

@@ -7,6 +7,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -202,12 +203,22 @@ final class TypeRegistry {
     static List<Entry> declare(
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
         return change(heap, (entries, epoch) -> {
+            List<Entry> before = List.copyOf(entries);
             TypeLines lines = new TypeLines(entries, heap.hasHadLoss() ? epoch : 0, recoveries == epoch ? epoch : 0);
             for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
             for (Class<?> type : enums)
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
             lines.checkNewNames();
+            if (epoch > 0 && !entries.equals(before)) checkHasOnePast(heap, epoch);
         });
+    }
+
+    /** Nodes that the directory has not heard from may have forced the roots' shard too, and would give out the same numbers. */
+    private static void checkHasOnePast(Driftwood heap, int epoch) {
+        // The epoch first: a map that has it is no older than the recovery.
+        if (epoch > heap.rootEpoch() || heap.awaitsNodes())
+            throw new RefusedException("no type can be added or changed just after a forced recovery, nor until"
+                    + " 'driftwood recover --all-started --force' if the status asks for that");
     }
 
     /** Puts back what a forced recovery has taken from lines that were read before it. */
