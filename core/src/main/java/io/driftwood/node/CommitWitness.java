@@ -73,7 +73,8 @@ final class CommitWitness {
     /** F8: a directory that has been through a full restart may have gone back, and be founding shards a second time. */
     private void noteRestart(Replication replication) {
         Commit directory = latest.get(Refs.DIRECTORY);
-        if (directory != null && directory.position.past() != 0) replication.markFoundings();
+        // So may one that this node has yet to hear from.
+        replication.markFoundings(directory == null || directory.position.past() != 0);
     }
 
     /** Nothing is taken from a node of another past, or the cluster could not go on once that node was taken away. */

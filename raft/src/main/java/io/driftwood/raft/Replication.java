@@ -213,9 +213,9 @@ public final class Replication {
         member.witnessed(position, node);
     }
 
-    /** From now on, a new group that is first led here begins its lineage at once, in case another past has founded it too. */
-    public void markFoundings() {
-        marksFoundings = true;
+    /** Whether a new group that is first led here begins its lineage at once, in case another past has founded it too. */
+    public void markFoundings(boolean marks) {
+        marksFoundings = marks;
     }
 
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */

@@ -46,6 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** F7. A program is left running while every node goes back to a snapshot. */
 class ProgramAsWitnessTest {
+    /** The first byte of such a message between nodes. */
+    private static final int HEARTBEAT_ACK = 5;
+
     private static final Place SHARD = Place.onShard(2);
 
     private final World world = new World(null);
@@ -322,6 +325,33 @@ class ProgramAsWitnessTest {
         keepFromTheDirectoryFor((hasMetTheShard ? 60 : 1) * SECOND);
         heal.run();
         assertExpired(lost != null ? old.getLong(lost, 0) : old.allocate(young, Draft.of()));
+    }
+
+    @Test
+    void norIfItsFoundersHaveHadNoAnswerFromTheDirectory() {
+        Place young = Place.onShard(4);
+        List<SimulatedDisk> snapshots = new ArrayList<>(snapshots());
+        AsyncScope old = connect(host);
+        List<SimulatedHost> founders = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            Machine added = cluster.addMachine();
+            snapshots.add(added.disk().copy());
+            founders.add(added.host());
+        }
+        world.runFor(30 * SECOND);
+        Ref lost = await(old.allocate(young, Draft.of().longs(1)));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        Runnable answer = net.drop(frame -> founders.contains(frame.to())
+                && frame.type() == MessageType.MEMBERSHIP
+                && frame.body().u8() == HEARTBEAT_ACK);
+        restartOn(snapshots);
+        world.runFor(30 * SECOND);
+        answer.run();
+        allocateMany(young);
+        keepFromTheDirectoryFor(60 * SECOND);
+        heal.run();
+        assertExpired(old.getLong(lost, 0));
     }
 
     /** The loss is of another past than the program's, in which its id is taken. */
