@@ -161,6 +161,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-ops-6](tester-ops-6.md) | in a secured cluster, one wrong clock kept everything down | fixed |
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
+| [tester-overload-1](tester-overload-1.md) | an overload of costly writes that followed many cheap calls was hardly shed | fixed |
 | [tester-placement-1](tester-placement-1.md) | a collection on healthy shards stopped growing while another shard was down | fixed |
 | [tester-programs-1](tester-programs-1.md) | a call of several writes said that it had no effect, when it had some | fixed |
 | [tester-programs-2](tester-programs-2.md) | a record could be taken out of a sealed interface | fixed |

@@ -9,7 +9,7 @@ places and unclaimed replies stay too, until its lease ends or it is evicted. Pr
 
 **Cause.** Promise 3 says that a ticket lasts its life, whatever becomes of its issuer.
 
-**Fix.** None keeps both promises. A shard can't tell a newcomer from the sender come back with the same token. So a rule that always has a ticket for a newcomer
+**Fix.** For programs that share a token, none keeps both promises. A shard can't tell a newcomer from the sender come back with the same token. So a rule that always has a ticket for a newcomer
 gives the sender any number of them. Each must be remembered for its life, and room is finite.
 
 A share for each program was tried: 16,384 each, and twice that for a shard. The test then passed, but a sender that connected twice shut others out as before, so it was not kept.

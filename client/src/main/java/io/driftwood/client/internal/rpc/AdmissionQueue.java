@@ -84,6 +84,13 @@ final class AdmissionQueue {
     private long floorNs = Long.MAX_VALUE;
 
     private long loadedFloorNs;
+
+    /** As that, but raised only if few requests were under way, so that it holds no queue of the program's own. */
+    private long bareNs;
+
+    /** When more than that were last under way. */
+    private long manyAtNs;
+
     private Interval interval;
 
     private static final class Interval {
@@ -116,6 +123,7 @@ final class AdmissionQueue {
     AdmissionQueue(Backlog backlog, long nowNs) {
         this.backlog = backlog;
         interval = new Interval(nowNs, 0);
+        manyAtNs = nowNs;
     }
 
     /** A1: whether a piece of new work may go at once, behind so many requests that are queued or in flight. */
@@ -201,6 +209,7 @@ final class AdmissionQueue {
         int outstanding = underWay + waiting.size();
         long roundTripNs = nowNs - frame.firstSentNs;
         recount(underWay);
+        if (underWay > 2 * MIN_WINDOW) manyAtNs = nowNs;
         interval.answers += frame.size();
         interval.answersToNewWork += frame.newWork;
         interval.leastOutstanding = Math.min(interval.leastOutstanding, outstanding);
@@ -240,9 +249,19 @@ final class AdmissionQueue {
         boolean areReadsQuick = interval.areReadsQuickerThan(leastNs);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
         if (isLeast && areReadsQuick) floorNs = leastNs;
+        boolean wereFew = isLeast && manyAtNs - (interval.startNs + elapsedNs - leastNs) < 0;
+        bareNs = wereFew ? leastNs : Math.min(bareNs, leastNs);
         window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);
-        // Or on a network that has become slow, the window itself would keep an overload going.
-        if (state != State.FLOWING) window = Math.max(window, (int) (USUAL_HEADROOM * usualPerNs * loadedFloorNs));
+        if (state != State.FLOWING) makeRoomForTheUsualRate(leastNs);
+    }
+
+    /** Or on a network that has become slow, the window itself would keep an overload going. */
+    private void makeRoomForTheUsualRate(long leastNs) {
+        int wanted = (int) (USUAL_HEADROOM * usualPerNs * bareNs);
+        if (wanted <= window) return;
+        window = wanted;
+        // If that room only makes a queue, the rate was of cheaper calls.
+        if (leastNs > 2 * bareNs + TARGET_NS) usualPerNs = Math.min(usualPerNs, answersPerNs);
     }
 
     private int windowFor(long roundTripNs) {

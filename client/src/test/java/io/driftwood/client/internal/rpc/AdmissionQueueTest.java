@@ -46,6 +46,23 @@ class AdmissionQueueTest {
         assertEquals(mostPerTurn(MS, MS), queue.mostThisTurn(Integer.MAX_VALUE));
     }
 
+    /** Reads stay quick, so the writes' own queue passes for a slow disk. */
+    @Test
+    void theRateOfCheapCallsDoesNotSizeTheWindowForCostlyOnes() {
+        assertEquals(mostPerTurnForCostlyWrites(1), mostPerTurnForCostlyWrites(30));
+    }
+
+    private static int mostPerTurnForCostlyWrites(int cheapFramesPerMs) {
+        AdmissionQueue queue = new AdmissionQueue(new Backlog(0), 0);
+        for (long nowNs = MS; nowNs <= 2000 * MS; nowNs += MS)
+            for (int i = 0; i < cheapFramesPerMs; i++) queue.answered(frame(true, nowNs - MS), 1, true, nowNs);
+        for (long nowNs = 2001 * MS; nowNs <= 6000 * MS; nowNs += MS) {
+            queue.answered(frame(false, nowNs - MS), 1_000_000, true, nowNs);
+            queue.answered(frame(true, nowNs - 1000 * MS), 1_000_000, true, nowNs);
+        }
+        return queue.mostThisTurn(Integer.MAX_VALUE);
+    }
+
     /** After 300 ms of quick answers, and 300 in which writes take so long, and so do three reads in four. */
     private static int mostPerTurn(long writeNs, long readNs) {
         AdmissionQueue queue = new AdmissionQueue(new Backlog(0), 0);
