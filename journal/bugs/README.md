@@ -220,6 +220,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard was forced twice into the same epoch, two types could get one number | fixed |
+| [fourth-voter](fourth-voter.md) | status took a shard that needed an operator for one that was electing | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back once its program has expired | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |

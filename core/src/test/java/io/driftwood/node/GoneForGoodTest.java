@@ -75,6 +75,38 @@ class GoneForGoodTest {
         }
     }
 
+    /** Two of the three that the map names are up to date, but that is no majority of four. */
+    @Test
+    void theStatusNamesTheGoneNodeIfTheLeaderRestartsWhileItsReplacementIsAFourthVoter() {
+        try (TestCluster cluster = TestCluster.of(6)) {
+            ClusterStatus.Group shard = cluster.status().shards().getLast();
+            String leader = cluster.addressOf(shard.leader());
+            int gone = Arrays.stream(shard.nodes())
+                    .filter(node -> node != shard.leader())
+                    .findFirst()
+                    .orElseThrow();
+            cluster.destroy(cluster.addressOf(gone));
+            long endMs = cluster.nowMs() + 120_000;
+            while (!hasFourVoters(cluster, shard.id(), shard.leader()) && cluster.nowMs() < endMs) cluster.run(MS / 20);
+            restart(cluster, leader);
+            cluster.run(10_000 * MS);
+
+            String stuck = "Shard " + shard.id() + " has no leader, and is waiting for";
+            List<String> problems = cluster.status().problems();
+            assertTrue(
+                    problems.stream().anyMatch(line -> line.startsWith(stuck) && line.contains("--gone " + gone)),
+                    problems::toString);
+            cluster.await("done", () -> plan(cluster, gone + " force").steps().isEmpty());
+        }
+    }
+
+    private static boolean hasFourVoters(TestCluster cluster, int shard, int leader) {
+        return cluster.nodes().stream()
+                .filter(node -> node.id() != leader)
+                .map(node -> node.member(shard))
+                .anyMatch(member -> member != null && member.voters().size() == 4);
+    }
+
     @Test
     void groupsThatCanElectAreNotForcedAndWaitForNoGrace() {
         try (TestCluster cluster = TestCluster.of(4)) {

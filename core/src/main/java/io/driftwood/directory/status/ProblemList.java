@@ -130,14 +130,17 @@ final class ProblemList {
         }
         TreeSet<Integer> waitingFor = new TreeSet<>();
         boolean stuck = false;
+        int voters = group.nodes().length;
         for (MemberReport member : liveness.members(group.id())) {
             if (!liveness.isHeard(member.node())) continue;
+            // A replacement votes before the member that it replaces is dropped.
+            voters = Math.max(voters, member.status().voters().size());
             waitingFor.addAll(member.status().waitingFor());
             stuck |= !member.status().problem().isEmpty()
                     && liveness.stateOf(member.node()) == NodeObservations.Liveness.UP;
         }
         String start = StatusFormat.capital(StatusFormat.group(group.id())) + " has no leader";
-        boolean electing = group.members().stream().filter(ProblemList::isCopy).count() * 2 > group.nodes().length;
+        boolean electing = group.members().stream().filter(ProblemList::isCopy).count() * 2 > voters;
         if (electing || !stuck) add(start + ".");
         else if (waitingFor.isEmpty())
             add(start + ". If that lasts, see what 'driftwood recover " + group.id() + "' says.");
