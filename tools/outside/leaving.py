@@ -1,4 +1,5 @@
 """Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
+import re
 import time
 from nemesis import LEASE, Nemesis
 from rig import Box, Stuck
@@ -102,12 +103,12 @@ class Leaving(Nemesis):
         if not leader.process: self.rig.start(leader)
 
     def _holds_out(self, program):
-        """It must exit within a minute, unless it has said that it would lose messages by that."""
+        """It must exit within a minute, unless it has said that it has at least one message in hand."""
         self.rig.ask_to_stop(program)
         self._await(lambda: program.poll() is not None, 60)
         if program.poll() is not None: return False
         with open(f"{self.rig.home}/bare-exits{program.life}.log") as log:
-            if "until it has put back messages" not in log.read(): raise Stuck(f"program {program.life} has not ended in 60 s")
+            if not re.search(r"took for nobody: [1-9]\d* in hand", log.read()): raise Stuck(f"program {program.life} has not ended in 60 s")
         return True
 
     def removed_collections(self):

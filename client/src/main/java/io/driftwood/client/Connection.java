@@ -36,6 +36,7 @@ final class Connection {
         EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
         Engine engine = new Engine(options, loop, loop, loop::wake, role == Link.Role.PROGRAM ? Shared.CLEANER : null);
         loop.onRefused((address, reason) -> {
+            engine.program.turnedAwayBy(address);
             // Once in, one node that turns us away is no worse than one that is down.
             if (options.cluster != 0 || engine.cluster() != 0)
                 LOG.warn("{} refused the connection: {}", address, reason);

@@ -232,7 +232,7 @@ public final class Driftwood implements AutoCloseable {
     /**
      * The same, for a caller that would only log that exception, as a framework does. It goes to the {@link
      * Thread#setDefaultUncaughtExceptionHandler default handler} instead. If none is set, this does not give up after 30
-     * seconds, but waits for as long as the messages may yet go back.
+     * seconds, but waits for as long as it has messages in hand that may yet go back. A handler is given 30 seconds.
      */
     public void closeUnattended() {
         membership.closeUnattended();

@@ -22,20 +22,18 @@ final class ExitHook {
     /**
      * @param close gives a future that completes when the client has closed
      * @param nextTurn gives one that completes when its loop has done what was asked of it so far
-     * @param isHoldingOut whether it has messages that would be lost if the JVM went now (T2)
+     * @param mayHoldOut whether it has yet to close, and may wait without limit for messages to go back (T2)
      */
     ExitHook(
-            Supplier<CompletableFuture<?>> close,
-            Supplier<CompletableFuture<?>> nextTurn,
-            BooleanSupplier isHoldingOut) {
-        thread = new Thread(() -> await(close.get(), nextTurn, isHoldingOut), "driftwood-exit");
+            Supplier<CompletableFuture<?>> close, Supplier<CompletableFuture<?>> nextTurn, BooleanSupplier mayHoldOut) {
+        thread = new Thread(() -> await(close.get(), nextTurn, mayHoldOut), "driftwood-exit");
     }
 
     private static void await(
-            CompletableFuture<?> closed, Supplier<CompletableFuture<?>> nextTurn, BooleanSupplier isHoldingOut) {
+            CompletableFuture<?> closed, Supplier<CompletableFuture<?>> nextTurn, BooleanSupplier mayHoldOut) {
         while (endsWithin(BEGINS_MS, nextTurn.get())) {
             if (endsWithin(ENDS_MS, closed)) return;
-            if (!isHoldingOut.getAsBoolean()) break;
+            if (!mayHoldOut.getAsBoolean()) break;
         }
         LOG.warn("the JVM is exiting, and the client's loop is stuck");
     }

@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.platform.Link;
@@ -17,11 +18,12 @@ import org.slf4j.LoggerFactory;
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
  *
  * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake,
- * and gives up on them only if it can hand them to somebody.
+ * and gives up on those in hand only if it can hand them to somebody, or they can never go back.
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
     private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final Executor EACH_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
     private final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -39,6 +41,7 @@ final class Membership {
     private volatile boolean closed;
     private boolean hasExpired;
     private boolean isOutOfTime;
+    private boolean hasWarned;
 
     /** When the last program has closed, and no other will follow it. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
@@ -56,7 +59,7 @@ final class Membership {
         this.options = options;
         current = joinedAs(first, 0, options);
         exitHook = first.hasOwnLoop() && options.closesAtExit
-                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), this::isHoldingOut)
+                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), this::mayHoldOut)
                 : null;
     }
 
@@ -197,8 +200,7 @@ final class Membership {
         isSeeking = false;
         stranded.leftWith(current.engine(), orphans);
         orphans = List.of();
-        Connection last = joining == null ? current.connection : joining;
-        var unused = last.closeAsync().thenRun(() -> gone.complete(null));
+        var unused = latestConnection().closeAsync().thenRun(() -> gone.complete(null));
     }
 
     /** Waits if it can. */
@@ -230,7 +232,8 @@ final class Membership {
 
     private CompletableFuture<Void> closeUnheard() {
         beginClosing();
-        return gone.thenRun(stranded::reportAsUncaught);
+        if (!current.connection.hasOwnLoop()) return gone.thenRun(stranded::reportAsUncaught);
+        return gone.thenCompose(nothing -> stranded.reportAsUncaughtAside());
     }
 
     private synchronized void beginClosing() {
@@ -243,15 +246,10 @@ final class Membership {
         if (exitHook != null) {
             var unused = gone.thenRun(exitHook::remove);
         }
+        DeletedClusters.watch(current.engine().cluster(), gone, this::stopWaiting);
         var unused = gone.copy()
                 .orTimeout(ChannelTable.PATIENT_CLOSE_NS, TimeUnit.NANOSECONDS)
-                .whenComplete((nothing, tooLong) -> {
-                    if (tooLong == null) return;
-                    if (isHoldingOut())
-                        LOG.warn("the client can't close until it has put back messages that it took for nobody."
-                                + " It will go on trying. To kill it may lose them");
-                    stopWaitingUnlessHoldingOut();
-                });
+                .whenComplete((nothing, tooLong) -> reviewLateClose());
     }
 
     private void closeProgram(Connection connection) {
@@ -259,15 +257,46 @@ final class Membership {
         var unused = connection.closeAsync();
     }
 
-    /** Whether to stop waiting now would lose the messages in hand. */
-    private boolean isHoldingOut() {
+    /** Whether the close has yet to end, and would only print the messages that it gave up on. */
+    private boolean mayHoldOut() {
         return !gone.isDone() && !stranded.canBeHandedOver();
     }
 
-    private void stopWaitingUnlessHoldingOut() {
-        // Somebody may yet call close, as from a shutdown hook.
-        if (isHoldingOut()) LATER.execute(this::stopWaitingUnlessHoldingOut);
-        else stopWaiting();
+    private synchronized void reviewLateClose() {
+        if (gone.isDone() || isOutOfTime) return;
+        // Somebody may yet call close, as from a shutdown hook, and a program that has stopped drops what is posted.
+        EACH_SECOND.execute(this::reviewLateClose);
+        Connection latest = latestConnection();
+        if (!mayHoldOut()) stopWaiting();
+        else if (isSeeking && orphansInHand() == 0) stopWaiting();
+        else latest.engine.post(() -> stopUnlessWorthWaiting(latest));
+    }
+
+    /** On that connection's loop, so that no take is answered between the count and the stop. */
+    private synchronized void stopUnlessWorthWaiting(Connection connection) {
+        if (connection != latestConnection() || isOutOfTime) return;
+        ProgramProtocol program = connection.engine.program;
+        long inHand = isSeeking ? orphansInHand() : program.messagesInHand();
+        List<String> nodes =
+                current.engine().topology().nodes.stream().map(Node::address).toList();
+        if (inHand == 0 || program.isShutOutBy(nodes)) {
+            stopWaiting();
+            program.close(Engine.STOPPED, () -> {});
+        } else if (!hasWarned) {
+            hasWarned = true;
+            LOG.warn(
+                    "the client can't close until it has put back messages that it took for nobody: {} in hand."
+                            + " It will go on trying. To kill it may lose them",
+                    inHand);
+        }
+    }
+
+    private long orphansInHand() {
+        return orphans.stream().filter(StrandedMessage::isInHand).count();
+    }
+
+    private Connection latestConnection() {
+        return joining == null ? current.connection : joining;
     }
 
     /** However many programs it has taken, a close has only so long. */

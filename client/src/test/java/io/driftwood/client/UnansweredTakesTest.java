@@ -15,12 +15,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Fate;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -226,8 +228,76 @@ class UnansweredTakesTest {
         abandonTwo();
         expireAndInherit();
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        List<Throwable> handed = new ArrayList<>();
+        Thread thread = Thread.currentThread();
+        var before = thread.getUncaughtExceptionHandler();
+        thread.setUncaughtExceptionHandler((where, e) -> handed.add(e));
+        try {
+            heir.heap.closeUnattended();
+            Sent putBack = heir.one(MessageType.WRITE);
+            assertPutsBack(putBack, FIRST);
+            heir.reply(putBack, ok());
+            heir.pass(4000);
+        } finally {
+            thread.setUncaughtExceptionHandler(before);
+        }
+        assertEquals(1, handed.size());
+        var unreturned = (UnreturnedMessagesException) handed.get(0);
+        assertEquals(List.of(id(2, 9)), firstIds(unreturned));
+        assertFalse(unreturned.messages().get(0).mayBeBack());
+    }
+
+    /** As when the program's own shutdown hook calls close just after the client's has begun. */
+    @Test
+    @KnownBug("tester-out4-1")
+    void aCallerThatComesLateIsGivenTheEarlierMessageToo() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
         heir.heap.closeUnattended();
-        assertPutsBack(heir.one(MessageType.WRITE), FIRST);
+        List<Sent> putBacks = heir.take(MessageType.WRITE);
+        var closed = heir.heap.closeAsync();
+        putBacks.forEach(putBack -> heir.reply(putBack, ok()));
+        heir.pass(4000);
+        assertEquals(List.of(0L, id(2, 9)), firstIds(failure(UnreturnedMessagesException.class, closed)));
+    }
+
+    private static List<Long> firstIds(UnreturnedMessagesException unreturned) {
+        return unreturned.messages().stream()
+                .map(each -> each.message().view().getId(0))
+                .toList();
+    }
+
+    @Test
+    void onlyWhatIsKnownToBeAMessageAndCanGoBackCountsAsInHand() {
+        abandonTwo();
+        assertEquals(0, stage.engine().program.messagesInHand());
+        expireAndInherit();
+        assertEquals(0, stage.engine().program.messagesInHand());
+        assertEquals(0, heir.engine().program.messagesInHand());
+        heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        assertEquals(1, heir.engine().program.messagesInHand());
+    }
+
+    @Test
+    void soDoesOneWhosePutBackHasNoAnswer() {
+        stage.reply(abandonTwo(), ok(found(id(1, 2), FIRST)), ok(absent(0)));
+        stage.pass(20);
+        stage.one(MessageType.WRITE);
+        assertEquals(1, stage.engine().program.messagesInHand());
+        expireAndInherit();
+        assertEquals(1, stage.engine().program.messagesInHand());
+        assertEquals(1, heir.engine().program.messagesInHand());
+    }
+
+    @Test
+    void aQuestionThatTheShardWillNeverAnswerIsNotAskedAgain() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), outcome(Outcome.BAD_ARGUMENT, 0), fate(Fate.NO_EFFECT));
+        heir.pass(1000);
+        heir.none(MessageType.READ);
+        assertEquals(List.of(CHANNEL), thrownByClose(heir).unansweredTakes());
     }
 
     @Test

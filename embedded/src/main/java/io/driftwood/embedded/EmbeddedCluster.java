@@ -250,6 +250,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     private void stopAndDelete() {
+        operator.announceDeletion();
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
         ports.forEach(PORTS_IN_USE::remove);

@@ -166,6 +166,21 @@ public final class ProgramProtocol implements Actor {
         return channels.stranded();
     }
 
+    /** See {@link ChannelTable#messagesInHand}. */
+    public long messagesInHand() {
+        return channels.messagesInHand();
+    }
+
+    /** The node has refused a connection, and not for being busy. */
+    public void turnedAwayBy(String address) {
+        maps.turnedAwayBy(maps.link(address));
+    }
+
+    /** See {@link ClusterMapCache#isShutOutBy}. */
+    public boolean isShutOutBy(List<String> addresses) {
+        return maps.isShutOutBy(addresses);
+    }
+
     /** See {@link ChannelTable#inherit}. */
     public void inheritMessages(List<StrandedMessage> messages) {
         channels.inherit(messages);

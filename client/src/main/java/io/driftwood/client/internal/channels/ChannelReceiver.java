@@ -170,6 +170,12 @@ final class ChannelReceiver {
         return kept.count() > 0 || !inherited.isEmpty() || takes.size() > waiting;
     }
 
+    /** See {@link ChannelTable#messagesInHand}. */
+    long messagesInHand() {
+        return kept.count()
+                + inherited.all().stream().filter(StrandedMessage::isInHand).count();
+    }
+
     void woken() {
         seemsEmpty = false;
         advance();

@@ -166,6 +166,15 @@ public final class ChannelTable {
         return stranded.all();
     }
 
+    /** How many messages it has that may yet go back. A take with no answer is none: every consumer of an empty channel has those. */
+    public long messagesInHand() {
+        if (loop.ended() != null)
+            return stranded().stream().filter(StrandedMessage::isInHand).count();
+        return receivers.values().stream()
+                .mapToLong(ChannelReceiver::messagesInHand)
+                .sum();
+    }
+
     boolean isClosing() {
         return closing != null;
     }

@@ -112,7 +112,8 @@ final class Inheritance {
 
         @Override
         protected void onFailure(CallFailure failure) {
-            if (failure.kind() == CallFailure.Kind.BROKEN) stayInDoubt();
+            CallFailure.Kind kind = failure.kind();
+            if (kind == CallFailure.Kind.BROKEN || kind == CallFailure.Kind.BAD_ARGUMENT) stayInDoubt();
             else loop.after(RETRY_NS, () -> inquire(place, message, write));
         }
     }

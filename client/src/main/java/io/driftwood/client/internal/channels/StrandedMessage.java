@@ -34,7 +34,12 @@ public record StrandedMessage(
 
     /** Whether a successor can give it out: the channel can't have it too, and it points to nothing that may have been collected. */
     boolean outlivesProgram() {
-        if (image == null || unanswered != null) return false;
+        return unanswered == null && isInHand();
+    }
+
+    /** Whether it is known to be a message, and one that a successor could put back if the channel turned out not to have it. */
+    public boolean isInHand() {
+        if (image == null || SentWrite.FORGOTTEN.equals(unanswered)) return false;
         for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
             if (Bytes.i64(image, ObjectLayout.refOffset(field)) != Refs.NULL) return false;
         return true;

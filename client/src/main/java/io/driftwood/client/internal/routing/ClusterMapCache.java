@@ -46,6 +46,9 @@ public final class ClusterMapCache {
 
     private boolean hasMetAnother;
 
+    /** The nodes that have refused it, or answered for another cluster, since its own last answered. */
+    private final Set<Link> shut = new LinkedHashSet<>();
+
     public ClusterMapCache(
             ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds, long cluster) {
         this.cluster = cluster;
@@ -122,6 +125,7 @@ public final class ClusterMapCache {
 
     /** The directory has said which version is the latest. */
     public void heardOf(Link from, long version) {
+        shut.clear();
         if (version > routes.map().version()) refreshFrom(from);
         else confirmedNs = loop.now();
     }
@@ -148,6 +152,7 @@ public final class ClusterMapCache {
     public boolean received(Link from, ClusterMap map) {
         if (cluster == 0) cluster = map.cluster();
         if (map.cluster() == cluster) {
+            shut.clear();
             boolean isNews = routes.update(map);
             olderMap = isNews ? ClusterMap.EMPTY : map;
             return isNews;
@@ -157,7 +162,17 @@ public final class ClusterMapCache {
                     "The node at {} is now of another cluster, which this client will never use. If its own was replaced or restored, connect anew",
                     from);
         hasMetAnother = true;
+        turnedAwayBy(from);
         return false;
+    }
+
+    public void turnedAwayBy(Link node) {
+        shut.add(node);
+    }
+
+    /** Whether every one of these has turned it away. One that is silent may be its own, and come back. */
+    public boolean isShutOutBy(List<String> addresses) {
+        return !addresses.isEmpty() && addresses.stream().map(network::link).allMatch(shut::contains);
     }
 
     /** Whether a node of another cluster has answered. */

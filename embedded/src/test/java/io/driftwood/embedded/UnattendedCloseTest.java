@@ -1,0 +1,136 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Founding;
+import io.driftwood.client.Message;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.UnreturnedMessagesException;
+import io.driftwood.node.NodeSettings;
+import io.driftwood.server.Certificates;
+import io.driftwood.server.ServerSettings;
+import io.driftwood.transport.Address;
+import io.driftwood.transport.Credentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A close with nobody to throw to, as at the JVM's exit, waits without limit only where that may save a message. */
+@Timeout(120)
+class UnattendedCloseTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final String OTHER = "other";
+
+    private final EmbeddedCluster cluster = EmbeddedCluster.start();
+    private final Driftwood heap = Driftwood.connect(cluster.options().stayOpenAtExit());
+    private final Scope scope = heap.scope(PATIENCE);
+    private final Ref channel = scope.openChannel(Place.anywhere(), 1);
+    private final List<EmbeddedNode> others = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        others.forEach(EmbeddedNode::kill);
+        cluster.close();
+    }
+
+    private void takeInHand(Draft message) {
+        scope.send(channel, message);
+        CompletableFuture<Void> taken = new CompletableFuture<>();
+        Thread.startVirtualThread(new FutureTask<>(() -> scope.receive(channel, PATIENCE, _ -> {
+            taken.complete(null);
+            return new CompletableFuture<Message>();
+        })));
+        taken.join();
+    }
+
+    private void assertClosesWithin(Duration limit) throws InterruptedException {
+        assertTrue(Thread.startVirtualThread(heap::closeUnattended).join(limit), "it is still closing");
+    }
+
+    private void replaceNodes(Path directory, Credentials credentials) {
+        cluster.nodes().forEach(EmbeddedNode::kill);
+        for (EmbeddedNode old : cluster.nodes()) {
+            String name = "node-" + old.id();
+            var node = NodeSettings.of(OTHER, old.address(), name, cluster.seeds(), 64 << 20);
+            var settings = new ServerSettings(
+                    Address.parse(old.address()), directory.resolve(name), credentials, false, null, node);
+            others.add(new EmbeddedNode(old.id(), settings));
+        }
+        others.forEach(EmbeddedNode::start);
+    }
+
+    @Test
+    void notForATakeThatHasNoAnswer() throws Exception {
+        cluster.nodes().forEach(EmbeddedNode::pause);
+        var receive = scope.async().receive(channel, PATIENCE);
+        // By the second of these, a turn has ended since the call, and so the take has left.
+        for (int turns = 0; turns < 2; turns++) heap.after(Duration.ofMillis(1)).join();
+        assertTrue(receive.cancel(false));
+        assertClosesWithin(PATIENCE);
+    }
+
+    @Test
+    void norForAnEmbeddedClusterThatHasBeenDeleted() throws Exception {
+        takeInHand(Draft.of().longs(1));
+        cluster.close();
+        assertClosesWithin(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void norForOneThatHasBeenReplaced(@TempDir Path directory) throws Exception {
+        takeInHand(Draft.of().longs(1));
+        replaceNodes(directory, Credentials.NONE);
+        try (Operator operator = Operator.connect(cluster.options())) {
+            new Founding(operator, OTHER, PATIENCE, () -> {})
+                    .found(cluster.seeds().getFirst());
+        }
+        assertClosesWithin(PATIENCE);
+    }
+
+    @Test
+    void norIfEveryNodeRefusesItsCredentials(@TempDir Path directory) throws Exception {
+        takeInHand(Draft.of().longs(1));
+        Path issued = directory.resolve("credentials");
+        Certificates.make(issued, Duration.ofDays(1));
+        replaceNodes(directory, Credentials.ofNode(issued.resolve("node")));
+        assertClosesWithin(PATIENCE);
+    }
+
+    /** As one does that calls {@code System.exit} while the JVM is exiting. */
+    @Test
+    void norForAHandlerThatNeverReturns() throws Exception {
+        takeInHand(Draft.of().refs(scope.allocate(Draft.of())));
+        CompletableFuture<Void> rejoined = new CompletableFuture<>();
+        heap.afterEachRejoin(() -> rejoined.complete(null));
+        cluster.expire(heap);
+        rejoined.join();
+
+        CompletableFuture<Throwable> handed = new CompletableFuture<>();
+        CompletableFuture<Void> testIsOver = new CompletableFuture<>();
+        var before = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, e) -> {
+            handed.complete(e);
+            testIsOver.join();
+        });
+        try {
+            assertClosesWithin(PATIENCE);
+        } finally {
+            testIsOver.complete(null);
+            Thread.setDefaultUncaughtExceptionHandler(before);
+        }
+        assertEquals(1, ((UnreturnedMessagesException) handed.join()).messages().size());
+    }
+}
