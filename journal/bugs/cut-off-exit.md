@@ -1,6 +1,8 @@
 # cut-off-exit: a program that exited while it was cut off took with it a message that it had not yet put back
 
 **Status.** Fixed, unless the message points to objects and the program expires, which is [tester-out4-1](tester-out4-1.md). A program that is killed still loses what it holds, as promise 10 says.
+So does a consumer that is still in a receive at SIGTERM while its shard is paused: it exits in seconds, the receive fails with `mayHaveTakenEffect`, and what its unanswered take found is lost.
+The fix caused three hangs: [tester-exit-1](tester-exit-1.md), [tester-exit-2](tester-exit-2.md) and [tester-exit-3](tester-exit-3.md).
 
 **Found by** the outside check, seed 3811. It is what is left of [stranded-messages](stranded-messages.md).
 
@@ -10,7 +12,7 @@ the third never came. After 30 s the client gave all three to the handler of unc
 **Cause.** For about 10 ms, and a write for each 64 KB that went back, the program had the only copy. And a close gave up after 30 s, whether or not anybody would be given the messages.
 
 **Fix.** A close gives up on a message only if it can hand it to the program's code: to a caller of `close`, or to a default handler of uncaught exceptions.
-Otherwise it goes on trying, joins again if it has expired, and the JVM waits for it. Spring closes the client in that way too (`closeUnattended`). So that it waits only
+Otherwise, while it has one in hand, it goes on trying, joins again if it has expired, and the JVM waits for it. Spring closes the client in that way too (`closeUnattended`). So that it waits only
 for what can succeed, a receive that is [still reading](closed-while-reading.md) is ended, and a put-back that the shard calls a bad argument is not repeated.
 And up to 1 MiB goes back in one request, or 64 KB once the shard has said that it is full.
 
@@ -27,5 +29,5 @@ Nor would it help a scope that closes. And a take whose reply is cut off would s
 On real processes, with the shard away for 40 s, the old code lost the message, and the new one exited when the shard was back and lost none: one with a reference, and one whose program was evicted meanwhile.
 The outside check asked a program with no network to exit within a minute and to lose nothing, which by the argument above can't both be had. A program that says that it has messages in hand is now given its network back after that minute, and must then exit.
 
-**Cost.** Availability: a JVM with such a message in hand does not exit until the shard is back, and never if the cluster is gone for good. It says so after 30 s, and has to be killed. To keep the limit of 30 s, call `close`, or set
+**Cost.** Availability: a JVM with such a message in hand does not exit until the shard is back, and never if the cluster is silent for good. It says so after 30 s, and has to be killed. To keep the limit of 30 s, call `close`, or set
 a default handler. One that only logs loses the message, as does a caller that ignores what `close` throws. The API gains `closeUnattended`. No format changes.

@@ -1,6 +1,7 @@
 # tester-out4-1: a message that points to objects can't go back once its program has expired
 
-**Status.** Open. The order is fixed. The objects can't be saved without breaking promise 4.
+**Status.** Open. The order is fixed, except for a `close` that comes after the JVM's exit has begun closing (tester-exit-4, below). That the objects can't be saved is shown only for a long cut.
+A short hold, like a ticket's, would save them for a program that rejoins at once. It was not built, because it would weaken promise 4.
 
 **Found by** a tester.
 
@@ -11,7 +12,10 @@ At an exit, 1 and 3 went back, and 2 was only printed. At a `close`, that threw 
 
 **Fix.** For the order: a caller of `close` is given the earlier messages too, so 1 and 2, and only 3 goes back. With no caller, all that can go back still do.
 
-For the objects, none. Take any protocol, and a run in which it hands such a message to a receive. Cut the program off just before the hand-over. In run A the hand-over happens, and the program then dies. In run B the receive is given up an instant
+That misses a `close` in the program's own shutdown hook, which a tester found (tester-exit-4): it threw 2, and the next consumer got 1 and 3. The client's hook had begun closing, and had put 1 back before there was a caller.
+It can't know that one will come, and to keep 1 for a caller that never does would lose it. `stayOpenAtExit` leaves the closing to the program's hook.
+
+For the objects, none. The argument holds for a long cut only. Take any protocol, and a run in which it hands such a message to a receive. Cut the program off just before the hand-over. In run A the hand-over happens, and the program then dies. In run B the receive is given up an instant
 earlier, and the program lives. Until it is heard again the cluster sees the same in both. In A the object is garbage once the program has expired, and promise 4 has it gone within three cycles. So it goes in B too, unless the successor
 is heard sooner, and nothing makes sure of that: the cut may last, and cycles may follow one another at once.
 
@@ -21,6 +25,6 @@ the objects after a longer cut. It would save a program that is back soon, as af
 Nor can any message go back for a program that has expired and asked never to rejoin, or from a take that the shard [has forgotten](tester-back-3.md).
 
 **Tests.** `UnansweredTakesTest.butNoEarlierMessage...` fails without the fix of the order. `aCloseReportsWhatPointsToObjects...` asked for the wrong order, and now has its two messages the other way round; its old case is `unlessThereIsNoCaller...`.
-`InheritedMessagesTest.andIfThereIsNoHandler...` is expected to fail.
+`InheritedMessagesTest.andIfThereIsNoHandler...` and `UnansweredTakesTest.aCallerThatComesLate...` are expected to fail.
 
 **Cost.** A caller that ignores what `close` throws loses the earlier messages too.
