@@ -42,6 +42,7 @@ final class Membership {
     private boolean hasExpired;
     private boolean isOutOfTime;
     private boolean hasWarned;
+    private @Nullable Connection probe;
 
     /** When the last program has closed, and no other will follow it. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
@@ -200,7 +201,8 @@ final class Membership {
         isSeeking = false;
         stranded.leftWith(current.engine(), orphans);
         orphans = List.of();
-        var unused = latestConnection().closeAsync().thenRun(() -> gone.complete(null));
+        Connection last = joining == null ? current.connection : joining;
+        var unused = last.closeAsync().thenRun(() -> gone.complete(null));
     }
 
     /** Waits if it can. */
@@ -266,37 +268,55 @@ final class Membership {
         if (gone.isDone() || isOutOfTime) return;
         // Somebody may yet call close, as from a shutdown hook, and a program that has stopped drops what is posted.
         EACH_SECOND.execute(this::reviewLateClose);
-        Connection latest = latestConnection();
+        Connection connection = current.connection;
         if (!mayHoldOut()) stopWaiting();
-        else if (isSeeking && orphansInHand() == 0) stopWaiting();
-        else latest.engine.post(() -> stopUnlessWorthWaiting(latest));
+        else if (isSeeking) holdOutFor(orphansInHand());
+        else connection.engine.post(() -> countInHand(connection));
     }
 
     /** On that connection's loop, so that no take is answered between the count and the stop. */
-    private synchronized void stopUnlessWorthWaiting(Connection connection) {
-        if (connection != latestConnection() || isOutOfTime) return;
-        ProgramProtocol program = connection.engine.program;
-        long inHand = isSeeking ? orphansInHand() : program.messagesInHand();
-        List<String> nodes =
-                current.engine().topology().nodes.stream().map(Node::address).toList();
-        if (inHand == 0 || program.isShutOutBy(nodes)) {
+    private synchronized void countInHand(Connection connection) {
+        if (connection != current.connection || isSeeking || isOutOfTime || gone.isDone()) return;
+        holdOutFor(connection.engine.program.messagesInHand());
+        if (isOutOfTime) connection.engine.program.close(Engine.STOPPED, () -> {});
+    }
+
+    private void holdOutFor(long inHand) {
+        if (inHand == 0) {
             stopWaiting();
-            program.close(Engine.STOPPED, () -> {});
-        } else if (!hasWarned) {
-            hasWarned = true;
+            return;
+        }
+        if (!hasWarned)
             LOG.warn(
                     "the client can't close until it has put back messages that it took for nobody: {} in hand."
                             + " It will go on trying. To kill it may lose them",
                     inHand);
+        hasWarned = true;
+        try {
+            stopIfShutOut();
+        } catch (RuntimeException e) {
+            LOG.debug("could not ask the nodes whose they are", e);
         }
+    }
+
+    /** It asks on connections of its own, since another cluster hangs up on the program's key before it has answered. */
+    private void stopIfShutOut() {
+        Topology known = current.engine().topology();
+        if (probe == null) {
+            Connection opened = Connection.open(options.toRejoin(known), Link.Role.PROGRAM);
+            probe = opened;
+            var unused = gone.thenCompose(nothing -> opened.closeAsync());
+        }
+        List<String> nodes = known.nodes.stream().map(Node::address).toList();
+        ProgramProtocol asker = probe.engine.program;
+        probe.engine.post(() -> {
+            if (asker.isShutOutBy(nodes)) stopWaiting();
+            else nodes.forEach(asker::askForMap);
+        });
     }
 
     private long orphansInHand() {
         return orphans.stream().filter(StrandedMessage::isInHand).count();
-    }
-
-    private Connection latestConnection() {
-        return joining == null ? current.connection : joining;
     }
 
     /** However many programs it has taken, a close has only so long. */

@@ -13,10 +13,15 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.UnreturnedMessagesException;
 import io.driftwood.node.NodeSettings;
-import io.driftwood.server.Certificates;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
+import io.driftwood.wire.Writer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,15 +38,18 @@ import org.junit.jupiter.api.io.TempDir;
 class UnattendedCloseTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final String OTHER = "other";
+    private static final int HELLO_MAGIC = 0x54465244;
 
     private final EmbeddedCluster cluster = EmbeddedCluster.start();
     private final Driftwood heap = Driftwood.connect(cluster.options().stayOpenAtExit());
     private final Scope scope = heap.scope(PATIENCE);
     private final Ref channel = scope.openChannel(Place.anywhere(), 1);
     private final List<EmbeddedNode> others = new ArrayList<>();
+    private final List<ServerSocket> refusers = new ArrayList<>();
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
+        for (ServerSocket listener : refusers) listener.close();
         others.forEach(EmbeddedNode::kill);
         cluster.close();
     }
@@ -60,13 +68,13 @@ class UnattendedCloseTest {
         assertTrue(Thread.startVirtualThread(heap::closeUnattended).join(limit), "it is still closing");
     }
 
-    private void replaceNodes(Path directory, Credentials credentials) {
+    private void replaceNodes(Path directory) {
         cluster.nodes().forEach(EmbeddedNode::kill);
         for (EmbeddedNode old : cluster.nodes()) {
             String name = "node-" + old.id();
             var node = NodeSettings.of(OTHER, old.address(), name, cluster.seeds(), 64 << 20);
             var settings = new ServerSettings(
-                    Address.parse(old.address()), directory.resolve(name), credentials, false, null, node);
+                    Address.parse(old.address()), directory.resolve(name), Credentials.NONE, false, null, node);
             others.add(new EmbeddedNode(old.id(), settings));
         }
         others.forEach(EmbeddedNode::start);
@@ -92,7 +100,7 @@ class UnattendedCloseTest {
     @Test
     void norForOneThatHasBeenReplaced(@TempDir Path directory) throws Exception {
         takeInHand(Draft.of().longs(1));
-        replaceNodes(directory, Credentials.NONE);
+        replaceNodes(directory);
         try (Operator operator = Operator.connect(cluster.options())) {
             new Founding(operator, OTHER, PATIENCE, () -> {})
                     .found(cluster.seeds().getFirst());
@@ -101,12 +109,37 @@ class UnattendedCloseTest {
     }
 
     @Test
-    void norIfEveryNodeRefusesItsCredentials(@TempDir Path directory) throws Exception {
+    void norIfEveryNodeRefusesItsCredentials() throws Exception {
         takeInHand(Draft.of().longs(1));
-        Path issued = directory.resolve("credentials");
-        Certificates.make(issued, Duration.ofDays(1));
-        replaceNodes(directory, Credentials.ofNode(issued.resolve("node")));
+        cluster.nodes().forEach(EmbeddedNode::kill);
+        for (String address : cluster.seeds()) {
+            var listener = new ServerSocket(Address.parse(address).port(), 50, InetAddress.getLoopbackAddress());
+            refusers.add(listener);
+            Thread.startVirtualThread(() -> refuseAll(listener));
+        }
         assertClosesWithin(PATIENCE);
+    }
+
+    /** Answers each hello as a node does that has had the token taken from its list. */
+    private static void refuseAll(ServerSocket listener) {
+        byte[] answer = new Writer()
+                .i32(HELLO_MAGIC)
+                .u16(0)
+                .string("the token is wrong")
+                .i64(1)
+                .toArray();
+        while (!listener.isClosed()) {
+            try (Socket socket = listener.accept()) {
+                socket.getOutputStream()
+                        .write(new Writer()
+                                .i32(answer.length)
+                                .raw(answer, 0, answer.length)
+                                .toArray());
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            } catch (IOException hungUp) {
+                // It will dial again.
+            }
+        }
     }
 
     /** As one does that calls {@code System.exit} while the JVM is exiting. */

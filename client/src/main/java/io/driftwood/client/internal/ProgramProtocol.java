@@ -176,6 +176,10 @@ public final class ProgramProtocol implements Actor {
         maps.turnedAwayBy(maps.link(address));
     }
 
+    public void askForMap(String address) {
+        if (isRunning()) maps.askForAnyVersion(address);
+    }
+
     /** See {@link ClusterMapCache#isShutOutBy}. */
     public boolean isShutOutBy(List<String> addresses) {
         return maps.isShutOutBy(addresses);

@@ -84,8 +84,7 @@ public final class ClusterMapCache {
         anyVersionTurn++;
         for (String address : List.of(
                 seeds.get(anyVersionTurn % seeds.size()),
-                nodes.get(anyVersionTurn % nodes.size()).address()))
-            network.link(address).send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(cluster, 0)));
+                nodes.get(anyVersionTurn % nodes.size()).address())) askForAnyVersion(address);
     }
 
     /**
@@ -125,7 +124,6 @@ public final class ClusterMapCache {
 
     /** The directory has said which version is the latest. */
     public void heardOf(Link from, long version) {
-        shut.clear();
         if (version > routes.map().version()) refreshFrom(from);
         else confirmedNs = loop.now();
     }
@@ -164,6 +162,11 @@ public final class ClusterMapCache {
         hasMetAnother = true;
         turnedAwayBy(from);
         return false;
+    }
+
+    /** Any node that has a cluster answers this. */
+    public void askForAnyVersion(String address) {
+        network.link(address).send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(cluster, 0)));
     }
 
     public void turnedAwayBy(Link node) {
