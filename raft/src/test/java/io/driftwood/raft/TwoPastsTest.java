@@ -91,6 +91,16 @@ class TwoPastsTest {
         cluster.awaitWrite();
     }
 
+    /** No member has stopped for the other past, so only what each has committed can tell the two apart. */
+    @Test
+    void theSameIfTheTwoFirstMeetInTheRecovery() {
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.placement = new GroupPlacement(List.of(1, 2, 4), 1, List.of());
+        for (int node : cluster.placement.nodes()) cluster.node(node).start();
+        cluster.run(20_000);
+        assertFourthIsKept();
+    }
+
     /** By Raft's order its log is behind the one that the group has gone on from. */
     @Test
     void aCopyOfTheOtherPastIsKeptThoughItsTermIsEarlier() {
