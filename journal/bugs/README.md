@@ -268,6 +268,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [stray-quick-read](stray-quick-read.md) | one quick read made a program take its own queue for a slow disk | fixed |
 | [undone-map](undone-map.md) | a program whose map was of an undone time was refused for ever | fixed |
+| [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -45,6 +45,7 @@ public record NodeReport(
             out.string(status.problem()).string(status.loss());
             out.bool(status.committed().index() > 0);
             if (status.committed().index() > 0) status.committed().write(out);
+            out.u8(status.yieldsTo());
             stats.write(out);
             out.i64(limitBytes);
         }
@@ -73,7 +74,8 @@ public record NodeReport(
                     in.list(Reader::i32),
                     in.string(),
                     in.string(),
-                    in.bool() ? LogPosition.read(in) : LogPosition.START);
+                    in.bool() ? LogPosition.read(in) : LogPosition.START,
+                    in.u8());
             return new MemberReport(node, status, ShardStats.read(in), in.i64());
         }
     }

@@ -68,7 +68,8 @@ class RecoveryLimitTest implements Link {
                 List.of(),
                 "",
                 "",
-                LogPosition.START);
+                LogPosition.START,
+                0);
         var stats = new ShardStats(1, SHARD_BYTES, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         List<NodeReport> reports = List.of(
                 report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0))),
@@ -115,7 +116,8 @@ class RecoveryLimitTest implements Link {
                 List.of(),
                 "full",
                 "",
-                LogPosition.START);
+                LogPosition.START,
+                0);
         List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0));
         List<NodeReport> reports = List.of(
                 new NodeReport(

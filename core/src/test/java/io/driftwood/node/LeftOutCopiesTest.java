@@ -88,6 +88,29 @@ class LeftOutCopiesTest {
         assertTrue(cluster.command(AdminCommand.FORGET, keeper + " force").ok());
     }
 
+    /** It has nothing that the shard lacks, and can learn that from any member. */
+    @Test
+    void aCopyThatCannotReachTheLeaderHoldsUpNoCycle() {
+        String behind = founders.getLast();
+        cluster.kill(behind);
+        cluster.run(1000 * MS);
+        write(4);
+        cluster.kill(founders.getFirst());
+        cluster.start(founders.getFirst());
+        cluster.run(5000 * MS);
+        for (var each : cluster.status().shards())
+            if (each.leader() == 0) assertTrue(recover(each.id() + " force").ok());
+        cluster.run(10_000 * MS);
+        assertLed(1);
+
+        cluster.cut(behind, cluster.addressOf(member(placed().getFirst()).leader()));
+        cluster.start(behind);
+        cluster.run(5000 * MS);
+        long full = cluster.status().fullCycles();
+        write(10);
+        assertTrue(cluster.status().fullCycles() > full, cluster.status().problems()::toString);
+    }
+
     @Test
     void aShardIsForcedOnAgainWithoutThem() {
         leaveOut();

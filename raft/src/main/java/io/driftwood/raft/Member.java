@@ -455,7 +455,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 recovery == null ? List.of() : recovery.witnesses(),
                 problem(),
                 log.configuration().loss(),
-                recovery == null ? LogPosition.START : committed());
+                recovery == null ? LogPosition.START : committed(),
+                overtaken.mayYieldTo(fenceEpoch) ? fenceEpoch : 0);
     }
 
     /** A read that is failing is the node's problem, and no reason to force the group on. */

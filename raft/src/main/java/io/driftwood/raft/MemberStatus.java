@@ -22,6 +22,7 @@ import java.util.List;
  * @param problem why it is not working, in words, or empty
  * @param loss what the latest forced recovery may have lost, in words, or empty
  * @param committed while it has no leader: how far its own log is committed. Otherwise the start
+ * @param yieldsTo the latest epoch that it knows of, if its copy may be replaced by one of that (R8). Otherwise 0
  */
 public record MemberStatus(
         int group,
@@ -41,7 +42,8 @@ public record MemberStatus(
         List<Integer> witnesses,
         String problem,
         String loss,
-        LogPosition committed) {
+        LogPosition committed,
+        int yieldsTo) {
     /** Whether its group waits only to be told that every node is up and no disk is old: see {@link Replication#vouch}. */
     public boolean awaitsOperatorsWord() {
         return !witnesses.isEmpty() && problem.contains(FullRestartRecovery.NO_WHOLE_COPY);

@@ -39,10 +39,13 @@ final class LeftOutCopies {
         return false;
     }
 
-    /** It finds out from the leader's report, and then names that leader. */
+    /** It finds out from the report of any member of the later epoch. */
     private static boolean isUncompared(MemberReport member, ShardEntry shard, @Nullable MemberReport leader) {
         MemberStatus status = member.status();
-        return status.whole() && status.epoch() < shard.epoch() && (leader == null || status.leader() != leader.node());
+        return status.whole()
+                && status.epoch() < shard.epoch()
+                && status.yieldsTo() < shard.epoch()
+                && (leader == null || status.leader() != leader.node());
     }
 
     /** The map lists them, since the next coordinator may never hear from their nodes. */
