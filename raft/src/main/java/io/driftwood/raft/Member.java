@@ -456,7 +456,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 problem(),
                 log.configuration().loss(),
                 recovery == null ? LogPosition.START : committed(),
-                overtaken.mayYieldTo(fenceEpoch) ? fenceEpoch : 0);
+                !isRecovering() || overtaken.mayYieldTo(fenceEpoch) ? fenceEpoch : 0);
     }
 
     /** A read that is failing is the node's problem, and no reason to force the group on. */

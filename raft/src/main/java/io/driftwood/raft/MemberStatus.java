@@ -22,7 +22,7 @@ import java.util.List;
  * @param problem why it is not working, in words, or empty
  * @param loss what the latest forced recovery may have lost, in words, or empty
  * @param committed while it has no leader: how far its own log is committed. Otherwise the start
- * @param yieldsTo the latest epoch that it knows of, if its copy may be replaced by one of that (R8). Otherwise 0
+ * @param yieldsTo the latest epoch that it knows of, if it has joined that, or its copy may be replaced by one of that (R8). Otherwise 0
  */
 public record MemberStatus(
         int group,
