@@ -219,10 +219,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
+| [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |
-| [forced-twice-types](forced-twice-types.md) | if the roots' shard was forced twice into the same epoch, two types could get one number | fixed |
 | [fourth-voter](fourth-voter.md) | status took a shard that needed an operator for one that was electing | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back once its program has expired | **open** |

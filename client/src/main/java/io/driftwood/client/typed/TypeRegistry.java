@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -243,7 +245,7 @@ final class TypeRegistry {
                 List<Entry> known = current == null ? List.of() : parse(scope.read(current));
                 int writtenIn =
                         current == null || current.homeShard() != heap.rootShard() ? 0 : Refs.epoch(current.id());
-                List<Entry> withGap = skipLostLines(known, epoch - writtenIn);
+                List<Entry> withGap = skipLostLines(known, epoch - writtenIn, ThreadLocalRandom.current());
                 List<Entry> wanted = new ArrayList<>(withGap);
                 edit.accept(wanted, epoch);
                 if (wanted.equals(withGap)) return known;
@@ -258,11 +260,16 @@ final class TypeRegistry {
         }
     }
 
-    /** A forced recovery may have lost declarations whose numbers are in use. So each skips an eighth of those that are left. */
-    static List<Entry> skipLostLines(List<Entry> known, int recoveries) {
+    /**
+     * A forced recovery may have lost declarations whose numbers are in use. So each skips an eighth of those that are left, and up
+     * to half as many again, so that two recoveries from the same registry seldom go on from the same place.
+     */
+    static List<Entry> skipLostLines(List<Entry> known, int recoveries, RandomGenerator random) {
         List<Entry> entries = new ArrayList<>(known);
-        for (int i = 0; i < recoveries; i++)
-            entries.addAll(Collections.nCopies((Limit.DECLARED_TYPES.max() - entries.size()) / 8, Entry.SKIPPED));
+        for (int i = 0; i < recoveries; i++) {
+            int eighth = (Limit.DECLARED_TYPES.max() - entries.size()) / 8;
+            entries.addAll(Collections.nCopies(eighth + random.nextInt(eighth / 2 + 1), Entry.SKIPPED));
+        }
         return entries;
     }
 
