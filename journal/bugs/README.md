@@ -162,6 +162,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
 | [tester-overload-1](tester-overload-1.md) | an overload of costly writes that followed many cheap calls was hardly shed | fixed |
+| [tester-overload-2](tester-overload-2.md) | a network that slows in two steps is taken for an overload | **open** |
 | [tester-placement-1](tester-placement-1.md) | a collection on healthy shards stopped growing while another shard was down | fixed |
 | [tester-programs-1](tester-programs-1.md) | a call of several writes said that it had no effect, when it had some | fixed |
 | [tester-programs-2](tester-programs-2.md) | a record could be taken out of a sealed interface | fixed |
@@ -220,11 +221,11 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
+| [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |
 | [fourth-voter](fourth-voter.md) | status took a shard that needed an operator for one that was electing | fixed |
-| [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back once its program has expired | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |

@@ -10,10 +10,9 @@ throughout, and not for 0.2.
 **Cause.** The window had room for the usual rate at the present round trip. The rate was that of the cheap calls, and the round trip held the
 window's own queue.
 
-**Fix.** That round trip is raised only by a request that had few others beside it. And once the room has only made a queue, the usual rate is
-forgotten. Two lesser changes left waits of 0.9 and 2.4 s.
+**Fix.** That round trip is raised only by a request that had few others beside it. And once the room has only made a queue, that round trip is found again. Two lesser changes left waits of 0.9 and 2.4 s.
 
 **Tests.** `AdmissionQueueTest.theRateOfCheapCallsDoesNotSizeTheWindowForCostlyOnes` fails without the fix. The tester's script then waited 222 ms,
 and its control 235.
 
-**Cost.** None found. `SlowClusterTest` passes unchanged.
+**Cost.** At first it forgot the usual rate instead, which deepened [tester-overload-2](tester-overload-2.md).

@@ -27,7 +27,6 @@ final class OutageCheck implements Cluster.CycleListener {
     private int boundaries;
     private int fullCycles;
     private long sweptBefore;
-    private long restsNs;
 
     OutageCheck(
             World world,
@@ -50,7 +49,6 @@ final class OutageCheck implements Cluster.CycleListener {
         // An eviction from the storm may arrive late, and end the absent program's outage. Nothing else may.
         if (full && absent.shard() == 0 && cluster.hasExpired(absent.program())) fullCycles++;
         CycleStatus cycle = cluster.cycle();
-        if (cycle != null) restsNs += 5 * cycle.lastCycleMs() * World.MS;
         if (full || cycle == null || cycle.boundary().isNone()) return;
         // The cycle that has completed was under the outage boundary before. What is old under this one is not settled
         // yet.
@@ -72,11 +70,6 @@ final class OutageCheck implements Cluster.CycleListener {
         if (silent != null) for (long ref : silent.objects()) exempt.addLong(ref);
         reclamation.cycleCompleted(oracle.garbageButBlanks(exempt));
         world.count("cycles: partial, in a clean outage");
-    }
-
-    /** The most that the collector may have rested so far: five times as long as each cycle took. */
-    long restsNs() {
-        return restsNs;
     }
 
     boolean hasSeenEnough() {

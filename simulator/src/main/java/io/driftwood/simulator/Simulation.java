@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 
 /** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
@@ -156,7 +155,7 @@ public final class Simulation {
             if (!watch.hasSeenEnough()) reads.follow(workload.programs());
         });
         cluster.onCycle(watch);
-        await("cycles stop in a clean outage", watch::hasSeenEnough, watch::restsNs);
+        await("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
         heal();
         workload.shardIsAbsent(false);
@@ -289,15 +288,9 @@ public final class Simulation {
     }
 
     private void await(String complaint, BooleanSupplier goal) {
-        await(complaint, goal, () -> 0);
-    }
-
-    /** @param excusedNs how much of the time so far does not count */
-    private void await(String complaint, BooleanSupplier goal, LongSupplier excusedNs) {
         long endNs = world.nowNs() + PATIENCE_NS;
         while (world.violation() == null && !goal.getAsBoolean()) {
-            if (world.nowNs() - excusedNs.getAsLong() >= endNs)
-                world.fail(complaint, cluster.describe() + workload.describe());
+            if (world.nowNs() >= endNs) world.fail(complaint, cluster.describe() + workload.describe());
             world.runFor(LOOK_EVERY_NS);
         }
     }

@@ -4,14 +4,17 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static io.driftwood.simulator.world.World.US;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A3 and promise 13: plain calls at a steady rate, as torture's probe makes them, to a cluster that becomes slow and is not full. */
 class SlowClusterTest {
@@ -52,6 +55,32 @@ class SlowClusterTest {
             int failedAtFirst = failed(all);
             scene.runFor(2);
             assertEquals(failedAtFirst, failed(all), all::toString);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void mostOfItPassesIfTheNetworkThenBecomesSlowerStill(long seed) {
+        assertTrue(failedAfterTwoSteps(seed) < 2 * 6 * PROBES_PER_SECOND / 10);
+    }
+
+    @Test
+    @KnownBug("tester-overload-2")
+    void allOfIt() {
+        assertEquals(0, failedAfterTwoSteps(1));
+    }
+
+    /** In two seconds, long after the second step. */
+    private static int failedAfterTwoSteps(long seed) {
+        try (var scene = new ContentionScene(CELLS, 200 * US, seed)) {
+            List<Calls> all = probe(scene, 6 * PROBES_PER_SECOND);
+            slowDown(scene, 30, 0);
+            scene.world.runFor(2 * SECOND);
+            slowDown(scene, 120, 0);
+            scene.world.runFor(12 * SECOND);
+            int failedAtFirst = failed(all);
+            scene.runFor(2);
+            return failed(all) - failedAtFirst;
         }
     }
 

@@ -260,8 +260,8 @@ final class AdmissionQueue {
         int wanted = (int) (USUAL_HEADROOM * usualPerNs * bareNs);
         if (wanted <= window) return;
         window = wanted;
-        // If that room only makes a queue, the rate was of cheaper calls.
-        if (leastNs > 2 * bareNs + TARGET_NS) usualPerNs = Math.min(usualPerNs, answersPerNs);
+        // Either that room only makes a queue, or the network is slower still. The least window will tell which.
+        if (leastNs > 2 * bareNs + TARGET_NS) bareNs = 0;
     }
 
     private int windowFor(long roundTripNs) {
