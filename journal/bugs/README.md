@@ -221,6 +221,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
+| [recover-too-soon](recover-too-soon.md) | `recover SHARD` failed if it came just after the directory had been forced | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
@@ -235,7 +236,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [forgotten-recoveries](forgotten-recoveries.md) | three full restarts hid that a cluster had gone back to snapshots | fixed |
 | [founded-twice](founded-twice.md) | a shard that was founded after the snapshots, in both pasts, served a program of the undone one | fixed |
 | [false-overload](false-overload.md) | a cluster that had only become slow was taken for a full one | fixed |
-| [free-slots](free-slots.md) | a heap that once held very many small objects holds less with the advised disk | **open** |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [left-behind](left-behind.md) | a program that has gone can keep others from issuing tickets for a day | **open** |

@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.GoneNodes;
+import io.driftwood.admin.NewCoordinator;
 import io.driftwood.admin.StatusText;
 import io.driftwood.admin.Units;
 import io.driftwood.client.Operator;
@@ -40,8 +41,9 @@ final class OperatorCommands {
 
         abstract void ask(Operator operator) throws InterruptedException;
 
-        final void print(Operator operator, String arguments) {
-            System.out.println(new String(operator.ask(command, arguments), StandardCharsets.UTF_8));
+        final void print(Operator operator, String arguments) throws InterruptedException {
+            byte[] answer = NewCoordinator.waitFor(() -> operator.ask(command, arguments));
+            System.out.println(new String(answer, StandardCharsets.UTF_8));
         }
 
         @Override
@@ -87,7 +89,7 @@ final class OperatorCommands {
         }
 
         @Override
-        void ask(Operator operator) {
+        void ask(Operator operator) throws InterruptedException {
             System.out.print(StatusText.programs(
                     Reader.of(operator.ask(AdminCommand.PROGRAMS)).list(ClusterStatus.Program::read)));
         }
@@ -169,7 +171,7 @@ final class OperatorCommands {
         }
 
         @Override
-        void ask(Operator operator) {
+        void ask(Operator operator) throws InterruptedException {
             if ((program == null) == (silent == null)) throw new CommandException("give a program's id, or --silent");
             print(operator, silent == null ? String.valueOf(program) : "silent " + silent.toMillis());
         }
@@ -245,7 +247,7 @@ final class OperatorCommands {
             else nodes.preview();
         }
 
-        private void recoverGroup(Operator operator, int group) {
+        private void recoverGroup(Operator operator, int group) throws InterruptedException {
             if (group != Refs.DIRECTORY && operator.status().coordinator() == 0)
                 throw new CommandException(
                         "no coordinator answers, and that must be put right first. See `driftwood status`");
