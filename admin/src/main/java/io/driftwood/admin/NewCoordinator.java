@@ -1,12 +1,12 @@
 package io.driftwood.admin;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.wire.AdminCommand;
 import java.time.Duration;
 import java.util.function.Supplier;
 
 /** A coordinator that has just begun judges no recovery until the nodes have reported. It does nothing, so a command asks again. */
 public final class NewCoordinator {
-    private static final String TOO_SOON = "had time to report";
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final int POLL_MS = 50;
 
@@ -17,8 +17,8 @@ public final class NewCoordinator {
             try {
                 return question.get();
             } catch (BadArgumentException refusal) {
-                if (!String.valueOf(refusal.getMessage()).contains(TOO_SOON) || System.nanoTime() - deadlineNs > 0)
-                    throw refusal;
+                if (!String.valueOf(refusal.getMessage()).contains(AdminCommand.TOO_SOON)
+                        || System.nanoTime() - deadlineNs > 0) throw refusal;
             }
         }
     }

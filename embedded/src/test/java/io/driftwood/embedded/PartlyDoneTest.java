@@ -88,10 +88,7 @@ class PartlyDoneTest {
         try (TypedScope scope = schema.scope();
                 HeapList<Item> list = HeapList.create(schema, Item.class, 4, 2)) {
             Handle<Item> held = scope.allocate(Item.class, new Item("held"));
-            Handle<Item> dropped;
-            try (TypedScope brief = schema.scope()) {
-                dropped = brief.allocate(Item.class, new Item("dropped"));
-            }
+            Handle<Item> dropped = dropped(schema);
             assertFalse(assertThrows(ClosedException.class, () -> list.setAll(scope, 0, List.of(held, dropped, held)))
                     .mayHaveTakenEffect());
             assertEquals(null, list.get(scope, 0));
@@ -108,10 +105,7 @@ class PartlyDoneTest {
         try (TypedScope scope = schema.scope();
                 HeapList<Item> list = HeapList.create(schema, Item.class, 4, 2)) {
             Handle<Item> held = scope.allocate(Item.class, new Item("held"));
-            Handle<Item> dropped;
-            try (TypedScope brief = schema.scope()) {
-                dropped = brief.allocate(Item.class, new Item("dropped"));
-            }
+            Handle<Item> dropped = dropped(schema);
             scope.update(tx -> {
                 assertThrows(ClosedException.class, () -> list.setAll(tx, 0, List.of(held, dropped)));
                 list.setAll(tx, 1, List.of(held, tx.create(new Item("new"))));
@@ -119,6 +113,12 @@ class PartlyDoneTest {
             assertEquals(null, list.get(scope, 0));
             assertEquals(held, list.handle(scope, 1));
             assertEquals(new Item("new"), list.get(scope, 2));
+        }
+    }
+
+    private static Handle<Item> dropped(Schema schema) {
+        try (TypedScope brief = schema.scope()) {
+            return brief.allocate(Item.class, new Item("dropped"));
         }
     }
 }

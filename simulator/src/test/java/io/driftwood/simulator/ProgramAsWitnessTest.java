@@ -75,9 +75,7 @@ class ProgramAsWitnessTest {
 
         Runnable heal = net.drop(frame -> frame.from() == host);
         restartOn(snapshots);
-        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
-        for (int i = 0; i < laterWrites; i++)
-            await(other.allocate(SHARD, Draft.of().longs(7)));
+        allocate(SHARD, laterWrites);
         keepFromTheDirectory();
         heal.run();
         assertExpired(old.getLong(counter, 0));
@@ -216,9 +214,7 @@ class ProgramAsWitnessTest {
         Runnable heal = net.drop(frame -> frame.from() == host);
         putBack(snapshots);
         forceOnWithout(cluster.machines().getLast());
-        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
-        for (int i = 0; i < laterWrites; i++)
-            await(other.allocate(SHARD, Draft.of().longs(7)));
+        allocate(SHARD, laterWrites);
         keepFromTheDirectory();
         heal.run();
         assertExpired(old.getLong(counter, 0));
@@ -299,7 +295,7 @@ class ProgramAsWitnessTest {
 
         Runnable heal = net.drop(frame -> frame.from() == host);
         restartOn(snapshots);
-        allocateMany(SHARD);
+        allocate(SHARD, 200);
         for (int cut = 0; cut < 4; cut++) cutThePower(cluster.machines());
         keepFromTheDirectory();
         heal.run();
@@ -320,7 +316,7 @@ class ProgramAsWitnessTest {
         Runnable heal = net.drop(frame -> frame.from() == host);
         restartOn(snapshots);
         world.runFor(30 * SECOND);
-        if (hasMetTheShard) allocateMany(young);
+        if (hasMetTheShard) allocate(young, 200);
         else connect(net.addHost("new", Link.Role.PROGRAM));
         keepFromTheDirectoryFor((hasMetTheShard ? 60 : 1) * SECOND);
         heal.run();
@@ -348,7 +344,7 @@ class ProgramAsWitnessTest {
         restartOn(snapshots);
         world.runFor(30 * SECOND);
         answer.run();
-        allocateMany(young);
+        allocate(young, 200);
         keepFromTheDirectoryFor(60 * SECOND);
         heal.run();
         assertExpired(old.getLong(lost, 0));
@@ -426,9 +422,9 @@ class ProgramAsWitnessTest {
     }
 
     /** Takes the shard's log past any place that the old program saw. */
-    private void allocateMany(Place shard) {
+    private void allocate(Place shard, int objects) {
         AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
-        for (int i = 0; i < 200; i++) await(other.allocate(shard, Draft.of().longs(7)));
+        for (int i = 0; i < objects; i++) await(other.allocate(shard, Draft.of().longs(7)));
     }
 
     private void forceOnWithout(Machine gone) {

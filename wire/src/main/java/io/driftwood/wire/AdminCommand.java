@@ -58,6 +58,9 @@ public enum AdminCommand {
     /** X4. The start of the refusal of an {@link #OBJECT} that is blank, which may pass in the same way. */
     public static final String BLANK_OBJECT = "The object is blank";
 
+    /** How a refusal ends if the coordinator has only just begun. It has done nothing, and will soon be able to tell. */
+    public static final String TOO_SOON = "had time to report. Try again.";
+
     private final boolean operatorsOnly;
 
     AdminCommand(boolean operatorsOnly) {

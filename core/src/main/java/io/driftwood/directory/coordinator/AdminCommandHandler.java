@@ -7,6 +7,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -173,7 +174,7 @@ final class AdminCommandHandler {
         String risk =
                 "The coordinator hears from " + StatusFormat.nodes(heard) + ". If only other nodes have some shard,"
                         + " and it is not listed, cycles free all that only its objects lead to.";
-        if (!liveness.isComplete()) request.refuse("Not every node has had time to report yet. Try again.");
+        if (!liveness.isComplete()) request.refuse("Not every node has " + AdminCommand.TOO_SOON);
         else if (!request.isForced())
             request.answerText("Nothing has been done yet. " + risk + " --force lets them run.");
         else

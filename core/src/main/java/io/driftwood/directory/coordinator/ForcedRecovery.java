@@ -9,6 +9,7 @@ import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Terms;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
@@ -104,7 +105,7 @@ public final class ForcedRecovery {
 
     private static @Nullable String objection(
             ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors, int[] nodes) {
-        if (!liveness.isComplete()) return "can't be judged until every node has had time to report. Try again.";
+        if (!liveness.isComplete()) return "can't be judged until every node has " + AdminCommand.TOO_SOON;
         if (liveness.leaderNode(group) != 0)
             return "has a leader, so it needs no recovery." + LeftOutCopies.about(group, liveness);
         String twoPasts = Survivors.twoPasts(group, survivors);
