@@ -234,6 +234,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [free-slots](free-slots.md) | a heap that once held very many small objects held less with the advised disk | fixed |
 | [excused-past](excused-past.md) | a loss in the directory excused a program of a past that snapshots had undone | fixed |
 | [forgotten-recoveries](forgotten-recoveries.md) | three full restarts hid that a cluster had gone back to snapshots | fixed |
+| [forgotten-pages](forgotten-pages.md) | after a rejoin, a list's `readAsync` on the client's loop threw for ever | fixed |
 | [founded-twice](founded-twice.md) | a shard that was founded after the snapshots, in both pasts, served a program of the undone one | fixed |
 | [false-overload](false-overload.md) | a cluster that had only become slow was taken for a full one | fixed |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |
@@ -246,6 +247,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
+| [piled-repeats](piled-repeats.md) | repeats to a shard whose log was stuck took the memory that its node's other shards read with | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |

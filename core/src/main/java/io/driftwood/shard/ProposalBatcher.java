@@ -233,7 +233,18 @@ final class ProposalBatcher implements GcLog {
         group.confirm(counted(task));
     }
 
-    /** Whether to take a frame whose answer will wait in {@link #afterApply} or {@link #confirm}. */
+    /**
+     * Whether to take a frame whose answer will wait in {@link #afterApply}. M1: a log may be stuck while its senders repeat
+     * themselves for ever, so its waiters may hold only an eighth as much as they leave to the node's other shards.
+     */
+    boolean admitsWaiter(Priority priority) {
+        if (waiters.isEmpty() || 8L * TASK_BYTES * waiters.size() <= tasks.roomBytes(priority))
+            return admitsTask(priority);
+        tasks.countRefusal();
+        return false;
+    }
+
+    /** Whether to take a frame whose answer will wait in {@link #confirm}. */
     boolean admitsTask(Priority priority) {
         return tasks.admits(TASK_BYTES, priority);
     }

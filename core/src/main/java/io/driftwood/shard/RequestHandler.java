@@ -163,7 +163,7 @@ final class RequestHandler {
 
     /** T5. The answer waits for the log, since a write of an expired program may be there already, and not yet applied. */
     void fence(int program, Link from, ExpiredPrograms fence) {
-        if (refuseIfFenced(program, from) || !log.admitsTask(Priority.SMALL)) return;
+        if (refuseIfFenced(program, from) || !log.admitsWaiter(Priority.SMALL)) return;
         collector.fence(fence, () -> from.send(new FenceAckMessage().frame(out, shard)));
     }
 
@@ -235,7 +235,8 @@ final class RequestHandler {
 
     private void readAfterApply(int program, Link from, Reader body, MessageType type) {
         ClientConnection client = clients.get(program);
-        if (client == null || !readAccount.tryTake(body.remaining(), Priority.BULK)) return;
+        if (client == null || !log.admitsWaiter(Priority.BULK) || !readAccount.tryTake(body.remaining(), Priority.BULK))
+            return;
         client.readsWaiting++;
         byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
         log.afterApply(() -> {
@@ -331,7 +332,7 @@ final class RequestHandler {
     }
 
     private void mark(int program, Link from, MarkMessage mark) {
-        if (!log.admitsTask(Priority.SYSTEM)) return;
+        if (!log.admitsWaiter(Priority.SYSTEM)) return;
         referrers.reported(program, mark.cycle(), mark.refs());
         var ack = new MarkAckMessage(mark.cycle(), mark.token());
         collector.receiveMarks(

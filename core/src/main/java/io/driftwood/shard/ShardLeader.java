@@ -119,7 +119,8 @@ final class ShardLeader {
             case MOVE -> {
                 MoveMessage move = MoveMessage.read(peek);
                 move.checkRest(peek);
-                if (log.add(RecordKind.MOVE, body)) log.afterApply(() -> acknowledge(from, move));
+                if (log.admitsWaiter(Priority.SMALL) && log.add(RecordKind.MOVE, body))
+                    log.afterApply(() -> acknowledge(from, move));
             }
             case MOVE_ACK -> {
                 var ack = MoveAckMessage.read(peek);
@@ -139,7 +140,7 @@ final class ShardLeader {
     }
 
     private void marked(Link from, ShardMarkMessage marks) {
-        if (!log.admitsTask(Priority.SYSTEM)) return;
+        if (!log.admitsWaiter(Priority.SYSTEM)) return;
         int source = marks.source();
         var ack = new ShardMarkAckMessage(state.heap.shard(), marks.cycle(), marks.token());
         collector.receiveMarks(
@@ -150,7 +151,7 @@ final class ShardLeader {
     private void deliver(Link from, DeliverMessage head, Reader body) {
         var ack = new DeliverAckMessage(state.heap.shard(), head.term(), head.position(), peek.remaining());
         while (peek.hasMore()) DeliveryKind.skip(peek);
-        if (log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
+        if (log.admitsWaiter(Priority.SYSTEM) && log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
             log.afterApply(() -> from.send(ack.frame(out, head.source())));
     }
 

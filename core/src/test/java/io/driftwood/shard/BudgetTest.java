@@ -22,6 +22,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** M1 and M2: whatever programs send, a shard keeps within its limit, and its leader within the node's budget. */
 @Isolated("It measures the Java heap")
@@ -77,6 +80,31 @@ class BudgetTest {
         rig.leader.gcCommandHandler().command(probe, 0, answers::add);
         rig.settle();
         assertEquals(1, answers.size());
+    }
+
+    /** Other shards of the node read from the same share. */
+    @ParameterizedTest
+    @EnumSource(
+            value = MessageType.class,
+            names = {"MOVE", "DELIVER"})
+    void norDoTheRepeatsOfOtherShards(MessageType type) {
+        Writer body = new Writer();
+        if (type == MessageType.MOVE) new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.DROP, 0).write(body);
+        else new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(body);
+        for (int i = 0; i < 20_000; i++) rig.leader.fromNode(type, rig.otherShard, Reader.of(body.toArray()));
+        assertTrue(usage(Use.READS).bytes() < usage(Use.READS).limitBytes() / 8, usage(Use.READS)::toString);
+
+        rig.settle();
+        rig.otherShard.frames.clear();
+        rig.fromOtherShard(type, body);
+        assertEquals(1, rig.otherShard.frames.size());
+    }
+
+    @Test
+    void norDoAProgramsFences() {
+        var fence = new ExpiredPrograms(100, new int[] {1});
+        for (int i = 0; i < 20_000; i++) rig.leader.fence(1, rig.program, fence);
+        assertTrue(usage(Use.READS).bytes() < usage(Use.READS).limitBytes() / 8, usage(Use.READS)::toString);
     }
 
     @Test

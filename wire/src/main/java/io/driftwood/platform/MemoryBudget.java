@@ -117,7 +117,7 @@ public final class MemoryBudget {
 
         /** An idle share grants anything, so that nothing is too large ever to be served. */
         public boolean hasRoom(long wantedBytes, Priority priority) {
-            return share.bytes + wantedBytes <= share.limitBytes / 8 * priority.eighths || share.bytes == 0;
+            return wantedBytes <= roomBytes(priority) || share.bytes == 0;
         }
 
         /** As {@link #hasRoom}, for a caller that will refuse something if there is none. */
@@ -125,6 +125,11 @@ public final class MemoryBudget {
             if (hasRoom(wantedBytes, priority)) return true;
             countRefusal();
             return false;
+        }
+
+        /** What is left of the share at this priority, which may be less than nothing. */
+        public long roomBytes(Priority priority) {
+            return share.limitBytes / 8 * priority.eighths - share.bytes;
         }
 
         public void countRefusal() {

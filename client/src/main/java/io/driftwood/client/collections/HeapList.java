@@ -57,6 +57,7 @@ public final class HeapList<T> implements AutoCloseable {
     private final Driftwood heap;
     private final Class<T> type;
     private final Reopening<ListPages> opened;
+    private final Relearning relearning;
     private final int pageSize;
 
     /** The first page that is not full, at the instant when it held {@code used}. */
@@ -66,6 +67,7 @@ public final class HeapList<T> implements AutoCloseable {
         this.schema = schema;
         this.heap = schema.heap();
         this.type = type;
+        this.relearning = new Relearning(heap, this::findPages);
         try (TypedScope scope = schema.scope()) {
             opened = new Reopening<>(schema, name, locate.apply(scope), this::open, ListPages::close);
         }
@@ -150,8 +152,13 @@ public final class HeapList<T> implements AutoCloseable {
         return opened.name.<@Nullable Snapshot<T>>read(context, () -> heap.await(readAt(context, index, fetch)));
     }
 
-    /** Blocks if this program has yet to learn of the element, or where its page is. So on the client's loop, {@link #findPages} first. */
+    /**
+     * Blocks if this program has yet to learn of the element, or where its page is. So on the client's loop, {@link #findPages} first.
+     * After a rejoin, the first such call on the loop has that done again, and waits for it without blocking.
+     */
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
+        if (opened.name.root() != null && relearning.isDueOnLoop())
+            return relearning.before(() -> readAsync(context, index, fetch));
         opened.name.joinIfTransaction(context);
         // B9: it may be out of bounds only because the list has been deleted.
         if (context instanceof TypedScope && !isInside(context, index))

@@ -1,0 +1,48 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.Driftwood;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What a program has learnt of a collection is void once its client has rejoined. The client's loop can't wait to learn it again. */
+final class Relearning {
+    private final Driftwood heap;
+    private final Runnable learn;
+    private volatile int learntAtRejoins;
+    private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
+
+    Relearning(Driftwood heap, Runnable learn) {
+        this.heap = heap;
+        this.learn = learn;
+        learntAtRejoins = heap.rejoins();
+    }
+
+    boolean isDueOnLoop() {
+        return learntAtRejoins != heap.rejoins() && !heap.mayBlock();
+    }
+
+    /** Learns on a thread of its own, and then makes the call on the loop. */
+    <T> CompletableFuture<T> before(Supplier<CompletableFuture<T>> call) {
+        return start().handle((done, failure) -> failure)
+                .thenCompose(failure -> heap.after(Duration.ZERO)
+                        .thenCompose(onLoop -> failure == null ? call.get() : CompletableFuture.failedFuture(failure)));
+    }
+
+    private synchronized CompletableFuture<Void> start() {
+        if (latest.isDone()) latest = CompletableFuture.runAsync(this::learnAgain, Relearning::onNewThread);
+        return latest;
+    }
+
+    private void learnAgain() {
+        int rejoins = heap.rejoins(); // Before, so that a rejoin meanwhile is not taken as covered.
+        learn.run();
+        learntAtRejoins = rejoins;
+    }
+
+    private static void onNewThread(Runnable task) {
+        Thread thread = new Thread(task, "driftwood-pages");
+        thread.setDaemon(true);
+        thread.start();
+    }
+}
