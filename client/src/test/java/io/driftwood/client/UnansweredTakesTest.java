@@ -16,11 +16,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Fate;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.RootsMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +38,7 @@ class UnansweredTakesTest {
     private static final long CHANNEL = id(1, 1);
     private static final Writer FIRST = image(0);
     private static final Writer SECOND = image(0, 0);
+    private static final Writer POINTING = image(id(2, 9));
 
     private final Stage stage = new Stage();
     private final Stage heir = new Stage();
@@ -87,6 +93,21 @@ class UnansweredTakesTest {
 
     private static Writer took(Writer image) {
         return fate(Fate.DONE, found(id(1, 2), image));
+    }
+
+    private void answerSuccessor(boolean isKept, byte[] bytes) {
+        heir.pass(1);
+        AskMessage question = AskMessage.read(heir.one(MessageType.ASK).in());
+        assertEquals(AdminCommand.INHERIT.word(), question.command());
+        heir.deliver(1, new AnswerMessage(question.id(), isKept, bytes).frame(new Writer(), 0));
+    }
+
+    private void sayThatNothingWasKept() {
+        answerSuccessor(false, new byte[0]);
+    }
+
+    private void sayThatAllWasKeptThrough(long cycle) {
+        answerSuccessor(true, new Writer().i64(cycle).toArray());
     }
 
     private static void assertPutsBack(Sent write, Writer... images) {
@@ -193,11 +214,60 @@ class UnansweredTakesTest {
         result(close(heir));
     }
 
+    private void inheritOneThatPointsToAnObject() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), took(FIRST), took(POINTING));
+    }
+
+    @Test
+    void whatPointsToObjectsGoesBackInItsPlaceIfTheyHaveBeenKept() {
+        inheritOneThatPointsToAnObject();
+        heir.pass(100);
+        heir.none(MessageType.WRITE);
+        sayThatAllWasKeptThrough(5);
+        heir.pass(20);
+        assertPutsBack(heir.one(MessageType.WRITE), POINTING, FIRST);
+    }
+
+    @Test
+    void theyAreReportedFromThenOnThoughItMustWaitForAnotherTake() {
+        abandonTwo();
+        expireAndInherit();
+        heir.reply(heir.one(MessageType.READ), outcome(Outcome.BUSY), took(POINTING));
+        sayThatAllWasKeptThrough(5);
+        heir.deliver(1, new RootsMessage(6, OutageBoundary.NONE, new int[] {1, 2, 3}).frame(new Writer(), 0));
+        assertTrue(heir.take(MessageType.MARK).stream().anyMatch(marks -> marks.group() == 2));
+    }
+
+    @Test
+    void butNotOnAnAnswerThatALaterCycleHasOvertaken() {
+        inheritOneThatPointsToAnObject();
+        heir.deliver(1, new RootsMessage(6, OutageBoundary.NONE, new int[] {1, 2, 3}).frame(new Writer(), 0));
+        sayThatAllWasKeptThrough(5);
+        sayThatNothingWasKept();
+        var next = receiveAsHeir();
+        heir.turn();
+        assertEquals(
+                2, failure(UnreturnedMessagesException.class, next).messages().size());
+    }
+
+    @Test
+    void norIfTheCoordinatorIsOutOfReach() {
+        inheritOneThatPointsToAnObject();
+        heir.pass(5100);
+        var next = receiveAsHeir();
+        heir.turn();
+        assertEquals(
+                2, failure(UnreturnedMessagesException.class, next).messages().size());
+    }
+
     @Test
     void aCloseReportsWhatPointsToObjectsAndPutsBackTheRest() {
         abandonTwo();
         expireAndInherit();
         heir.reply(heir.one(MessageType.READ), took(image(id(2, 9))), took(FIRST));
+        sayThatNothingWasKept();
         var closed = heir.heap.closeAsync();
         Sent putBack = heir.one(MessageType.WRITE);
         assertPutsBack(putBack, FIRST);
@@ -215,6 +285,7 @@ class UnansweredTakesTest {
         abandonTwo();
         expireAndInherit();
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        sayThatNothingWasKept();
         assertEquals(
                 List.of(0L, id(2, 9)),
                 thrownByClose(heir).messages().stream()
@@ -228,6 +299,7 @@ class UnansweredTakesTest {
         abandonTwo();
         expireAndInherit();
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        sayThatNothingWasKept();
         List<Throwable> handed = new ArrayList<>();
         Thread thread = Thread.currentThread();
         var before = thread.getUncaughtExceptionHandler();
@@ -254,6 +326,7 @@ class UnansweredTakesTest {
         abandonTwo();
         expireAndInherit();
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        sayThatNothingWasKept();
         heir.heap.closeUnattended();
         List<Sent> putBacks = heir.take(MessageType.WRITE);
         var closed = heir.heap.closeAsync();
@@ -276,6 +349,7 @@ class UnansweredTakesTest {
         assertEquals(0, stage.engine().program.messagesInHand());
         assertEquals(0, heir.engine().program.messagesInHand());
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
+        sayThatNothingWasKept();
         assertEquals(1, heir.engine().program.messagesInHand());
     }
 

@@ -161,6 +161,25 @@ class AbandonedReceivesTest {
     }
 
     @Test
+    void soDoesOneThatPointsToObjectsIfTheClientJoinsAgainAtOnce(EmbeddedCluster cluster, Driftwood sender)
+            throws Exception {
+        try (Scope scope = sender.scope(PATIENCE);
+                Driftwood consumer = cluster.connect()) {
+            Ref channel = openChannel(scope, "whole");
+            try (Scope brief = sender.scope(PATIENCE)) {
+                brief.send(channel, Draft.of().refs(brief.allocate(Draft.of().longs(7))));
+            }
+            beginToReadOne(consumer, "whole");
+            expireAndRejoin(cluster, consumer);
+            cluster.awaitCollection();
+
+            Message message = scope.receive(channel, PATIENCE).orElseThrow();
+            assertEquals(7, scope.getLong(requireNonNull(message.ref(0)), 0));
+            assertEquals(List.of(), drain(consumer, "whole"));
+        }
+    }
+
+    @Test
     void oneWhoseObjectsWentWithTheProgramIsHandedToWhoeverCloses(EmbeddedCluster cluster, Driftwood sender)
             throws Exception {
         try (Scope scope = sender.scope(PATIENCE)) {
@@ -169,7 +188,7 @@ class AbandonedReceivesTest {
                     openChannel(scope, "pointing"),
                     Draft.of().refs(scope.allocate(Draft.of())).longs(1));
             beginToReadOne(consumer, "pointing");
-            expireAndRejoin(cluster, consumer);
+            LateSuccessor.expire(consumer, cluster);
             var unreturned = assertThrows(UnreturnedMessagesException.class, consumer::close)
                     .messages();
             assertEquals(
@@ -188,7 +207,7 @@ class AbandonedReceivesTest {
             scope.send(channel, Draft.of().longs(3));
             beginToReadOne(consumer, "in turn");
             beginToReadOne(consumer, "in turn");
-            expireAndRejoin(cluster, consumer);
+            LateSuccessor.expire(consumer, cluster);
 
             var unreturned = assertThrows(UnreturnedMessagesException.class, () -> drain(consumer, "in turn"))
                     .messages();

@@ -138,19 +138,27 @@ class InheritedMessagesTest {
     }
 
     @Test
-    void orIfItPointsToObjectsItGoesToTheHandlerOfUncaughtExceptions() throws Exception {
-        Ref channel = openChannel("pointing");
+    void orIfItPointsToObjectsThatAreNoLongerKeptItGoesToTheHandlerOfUncaughtExceptions() throws Exception {
+        Ref channel = openChannel("pointing" + Heir.LATE);
         scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-        assertEquals(List.of("unreturned 1"), expireAndExit("pointing"));
+        assertEquals(List.of("unreturned 1"), expireAndExit("pointing" + Heir.LATE));
         assertEquals(List.of(), drain(channel));
     }
 
     @Test
-    @KnownBug("tester-out4-1")
     void andIfThereIsNoHandlerItGoesBackAllTheSame() throws Exception {
         Ref channel = openChannel(Heir.UNHANDLED);
         scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
         expireAndExit(Heir.UNHANDLED);
+        assertEquals(List.of(1L), drain(channel));
+    }
+
+    @Test
+    @KnownBug("tester-out4-1")
+    void evenIfTheClientJoinsAgainLate() throws Exception {
+        Ref channel = openChannel(Heir.UNHANDLED + Heir.LATE);
+        scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
+        expireAndExit(Heir.UNHANDLED + Heir.LATE);
         assertEquals(List.of(1L), drain(channel));
     }
 
@@ -175,7 +183,10 @@ class InheritedMessagesTest {
 
     /** Is evicted while it reads the channel's first message, joins again, and leaves closing to the exit. */
     static final class Heir {
-        /** The channel for which it has no handler. */
+        /** How a channel's name ends if it is to hear of the eviction late. */
+        static final String LATE = ", late";
+
+        /** How the name begins if it is to have no handler. */
         static final String UNHANDLED = "unhandled";
 
         private Heir() {}
@@ -185,7 +196,7 @@ class InheritedMessagesTest {
                 if (e instanceof UnreturnedMessagesException unreturned)
                     unreturned.messages().forEach(each -> System.out.println("unreturned " + number(each.message())));
             });
-            if (arguments[0].equals(UNHANDLED)) Thread.setDefaultUncaughtExceptionHandler(null);
+            if (arguments[0].startsWith(UNHANDLED)) Thread.setDefaultUncaughtExceptionHandler(null);
             String[] seeds = List.of(arguments).subList(1, arguments.length).toArray(String[]::new);
             Driftwood heap = Driftwood.connect(seeds);
             Scope scope = heap.scope(PATIENCE);
@@ -198,7 +209,8 @@ class InheritedMessagesTest {
             taken.join();
             var rejoined = nextRejoin(heap);
             try (Operator operator = Operator.connect(Options.seeds(seeds))) {
-                operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
+                if (arguments[0].endsWith(LATE)) LateSuccessor.expire(heap, operator);
+                else operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
             }
             rejoined.join();
         }

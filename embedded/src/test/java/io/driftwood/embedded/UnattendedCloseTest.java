@@ -146,10 +146,7 @@ class UnattendedCloseTest {
     @Test
     void norForAHandlerThatNeverReturns() throws Exception {
         takeInHand(Draft.of().refs(scope.allocate(Draft.of())));
-        CompletableFuture<Void> rejoined = new CompletableFuture<>();
-        heap.afterEachRejoin(() -> rejoined.complete(null));
-        cluster.expire(heap);
-        rejoined.join();
+        LateSuccessor.expire(heap, cluster);
 
         CompletableFuture<Throwable> handed = new CompletableFuture<>();
         CompletableFuture<Void> testIsOver = new CompletableFuture<>();

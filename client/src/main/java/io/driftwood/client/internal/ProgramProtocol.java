@@ -119,7 +119,7 @@ public final class ProgramProtocol implements Actor {
         pools = new BlankPools(loop, dispatcher, selector, roots);
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         contention = new Contention(loop, dispatcher, selector, forwarding);
-        channels = new ChannelTable(loop, dispatcher, sessions, roots, this::id);
+        channels = new ChannelTable(loop, dispatcher, admin, sessions, roots, this::id);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }

@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final int MAX_WAITING_HEIRS = 4096;
 
     final ProposalQueue proposals;
     private final Group group;
@@ -62,6 +63,7 @@ public final class Coordinator {
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
+    private int waitingHeirs;
     private boolean adopting;
     private boolean stopped;
 
@@ -76,8 +78,14 @@ public final class Coordinator {
         editor = new MapEditor(
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
         leases = new LeaseManager(
-                state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
-        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
+                state,
+                proposals,
+                host,
+                clock,
+                program -> gc().overdueNs(program),
+                then -> gc().fence(then),
+                program -> gc().bequeath(program));
+        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().endBequests());
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
@@ -200,6 +208,7 @@ public final class Coordinator {
                     request.answerText("A cycle will start soon. The latest to begin was number "
                             + state.cycles().begun() + ".");
             }
+            case INHERIT -> answerHeir(request);
             case EVICT -> commands.evict(request);
             case DRAIN -> commands.drain(request, true);
             case UNDRAIN -> commands.drain(request, false);
@@ -208,6 +217,19 @@ public final class Coordinator {
             case FOUND -> request.refuse("That is a command for a seed.");
             case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
         }
+    }
+
+    /** Q5. It is confirmed, since a later coordinator may have run a cycle before the successor joined. */
+    private void answerHeir(AdminRequest request) {
+        if (waitingHeirs >= MAX_WAITING_HEIRS) return; // It asks again.
+        waitingHeirs++;
+        group.confirm(() -> {
+            waitingHeirs--;
+            gc().sparedThrough(request.number())
+                    .ifPresentOrElse(
+                            cycle -> request.answer(out -> out.i64(cycle)),
+                            () -> request.refuse("What that program held is not being kept."));
+        });
     }
 
     public CycleStatus cycle() {

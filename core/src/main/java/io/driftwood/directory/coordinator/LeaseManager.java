@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class LeaseManager {
     private final LongSupplier clockNs;
     private final IntToLongFunction overdueNs;
     private final Consumer<Consumer<int[]>> fence;
+    private final IntConsumer bequeath;
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
@@ -80,6 +82,7 @@ final class LeaseManager {
      * @param clockNs 0 when the term began
      * @param overdueNs how long a cycle has waited for a program's report
      * @param fence see {@link #fence}
+     * @param bequeath is told of a live program that is about to be expired, and may have a successor (Q5)
      */
     LeaseManager(
             DirectoryState state,
@@ -87,7 +90,9 @@ final class LeaseManager {
             DirectoryHost host,
             LongSupplier clockNs,
             IntToLongFunction overdueNs,
-            Consumer<Consumer<int[]>> fence) {
+            Consumer<Consumer<int[]>> fence,
+            IntConsumer bequeath) {
+        this.bequeath = bequeath;
         this.fence = fence;
         this.overdueNs = overdueNs;
         this.state = state;
@@ -215,6 +220,11 @@ final class LeaseManager {
 
     void evict(int program, Runnable done) {
         lease(program).ended = done;
+        expire(program);
+    }
+
+    private void expire(int program) {
+        if (!lease(program).ending && state.programs.live(program) != null) bequeath.accept(program);
         end(program, 0);
     }
 
@@ -270,7 +280,7 @@ final class LeaseManager {
                     program.id(),
                     program.name(),
                     lapse(program.id()));
-            end(program.id(), 0);
+            expire(program.id());
         }
     }
 
@@ -293,7 +303,9 @@ final class LeaseManager {
                 program.name(),
                 lapse(id),
                 lapseMs(id));
-        evict(id, done);
+        // Q5: nothing is kept for its successor, since this is the last moment that saves every allocation.
+        lease(id).ended = done;
+        end(id, 0);
     }
 
     /** T3: renewals do not keep a program that keeps a cycle waiting, since it stops all collection. */

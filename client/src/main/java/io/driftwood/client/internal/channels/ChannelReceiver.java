@@ -113,7 +113,7 @@ final class ChannelReceiver {
 
         this.channel = channel;
         kept = new KeptMessages(dispatcher, roots, table.stranded, channel, this::woken);
-        inherited = new Inheritance(loop, dispatcher, this::woken);
+        inherited = new Inheritance(loop, dispatcher, table.admin, roots, table.stranded::program, this::woken);
     }
 
     /** Before any receive. */
@@ -219,6 +219,7 @@ final class ChannelReceiver {
     private void advance() {
         if (loop.ended() != null || holdsChannel.isReleased()) return;
         if (!inherited.isEmpty() && !inherited.isInquiring()) settleInheritance();
+        inherited.letGoIfEmpty();
         kept.offer(deliver);
         while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
         for (int left = width - takes.size(); left > 0 && !seemsEmpty && mayTake(); left--) take();
@@ -252,7 +253,7 @@ final class ChannelReceiver {
         for (StrandedMessage message : all) {
             boolean goesBack = handedOver-- <= 0 && message.outlivesProgram();
             if (goesBack && message.image() != null) kept.add(message.image(), nobody -> false);
-            else table.stranded.add(message);
+            else table.stranded.add(message.heldBy(StrandedMessage.NOBODY));
         }
     }
 

@@ -8,6 +8,7 @@ import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.roots.ProgramRoots;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.rpc.AdminClient;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSessions;
@@ -43,14 +44,21 @@ public final class ChannelTable {
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
     final StrandedList stranded;
+    final AdminClient admin;
 
     private @Nullable CallFailure closing;
     private boolean isCloseHeard;
 
     public ChannelTable(
-            ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots, IntSupplier program) {
+            ProgramLoop loop,
+            Dispatcher dispatcher,
+            AdminClient admin,
+            ShardSessions sessions,
+            ProgramRoots roots,
+            IntSupplier program) {
         this.loop = loop;
         this.dispatcher = dispatcher;
+        this.admin = admin;
         this.sessions = sessions;
         this.roots = roots;
         stranded = new StrandedList(sessions, program);

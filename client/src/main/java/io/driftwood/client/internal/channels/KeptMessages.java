@@ -148,15 +148,16 @@ final class KeptMessages {
         Stream.of(unclaimed, lent, returning)
                 .flatMap(Collection::stream)
                 .sorted(OLDEST_FIRST)
-                .forEach(message -> strand(message, returning.contains(message) ? unanswered : null));
+                .forEach(message ->
+                        strand(message, returning.contains(message) ? unanswered : null, stranded.program()));
         failBorrowers(why.afterSending());
         unclaimed.clear();
         lent.clear();
         returning.clear();
     }
 
-    private void strand(TakenMessage message, @Nullable SentWrite unanswered) {
-        stranded.add(StrandedMessage.of(channel, message.image(), unanswered));
+    private void strand(TakenMessage message, @Nullable SentWrite unanswered, int holder) {
+        stranded.add(StrandedMessage.of(channel, message.image(), unanswered, holder));
     }
 
     private void hold(TakenMessage message) {
@@ -196,7 +197,8 @@ final class KeptMessages {
             if (kind == CallFailure.Kind.HEAP_FULL) putBackBytes = CAUTIOUS_PUT_BACK_BYTES;
             if (failure.mayHaveRun() || kind == CallFailure.Kind.FREED || kind == CallFailure.Kind.BAD_ARGUMENT) {
                 returning.sort(OLDEST_FIRST);
-                returning.forEach(message -> strand(message, failure.mayHaveRun() ? SentWrite.FORGOTTEN : null));
+                returning.forEach(message ->
+                        strand(message, failure.mayHaveRun() ? SentWrite.FORGOTTEN : null, StrandedMessage.NOBODY));
                 returning.forEach(KeptMessages.this::release);
             } else {
                 unclaimed.addAll(returning);

@@ -19,6 +19,10 @@ final class StrandedList {
         this.program = program;
     }
 
+    int program() {
+        return program.getAsInt();
+    }
+
     void add(StrandedMessage message) {
         messages.add(message);
     }

@@ -1,0 +1,49 @@
+package io.driftwood.embedded;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
+import io.driftwood.wire.AdminCommand;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** An expiry that the client hears of only when what its program held is no longer kept (Q5), as after a long pause. */
+final class LateSuccessor {
+    private LateSuccessor() {}
+
+    /** Returns when the client has joined again. */
+    static void expire(Driftwood heap, Operator operator) {
+        CompletableFuture<Void> rejoined = new CompletableFuture<>();
+        heap.afterEachRejoin(() -> rejoined.complete(null));
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        while (!pausesLoop(heap, resumed)) Thread.onSpinWait();
+        try {
+            operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
+            long goal = operator.status().fullCycles() + 2;
+            while (operator.status().fullCycles() < goal) {
+                operator.collect();
+                LockSupport.parkNanos(50_000_000);
+            }
+        } finally {
+            resumed.complete(null);
+        }
+        rejoined.join();
+    }
+
+    /** False if the timer was due before it had its task, which then ran here. */
+    private static boolean pausesLoop(Driftwood heap, CompletableFuture<Void> resumed) {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Boolean> paused = new CompletableFuture<>();
+        var _ = heap.after(Duration.ofMillis(10)).thenRun(() -> {
+            paused.complete(Thread.currentThread() != caller);
+            if (paused.join()) resumed.join();
+        });
+        return paused.join();
+    }
+
+    static void expire(Driftwood heap, EmbeddedCluster cluster) {
+        try (Operator operator = Operator.connect(cluster.options())) {
+            expire(heap, operator);
+        }
+    }
+}
