@@ -47,6 +47,9 @@ final class Stage implements Loop {
     /** Those that are down only to the client itself. What it sends them directly is lost, and the test never sees it. */
     final Set<Integer> reachableByRelay = new HashSet<>();
 
+    /** The version that renewals name. */
+    long latestMap = 1;
+
     final int[] leaders = {1, 1, 2, 3};
     private final Actor actor;
     private final List<Wire> nodes = List.of(new Wire(1), new Wire(2), new Wire(3));
@@ -292,7 +295,7 @@ final class Stage implements Loop {
                             .i64(leaders[group] == group ? 1 : 2)
                             .i32(leaders[group])
                     : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
-                            .i64(isPing ? frame.number() : 1);
+                            .i64(isPing ? frame.number() : latestMap);
             if (!isPing && leaders[group] == at) answer.i32(0); // no shortages
             answer(at, answer);
             return true;

@@ -75,18 +75,11 @@ public final class BlankPools {
         this.roots = roots;
     }
 
-    public void reserve(Where[] places, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
-        Order order = new Order(places.length, rootSet, caller);
-        if (places.length == 0) caller.done(order.ids);
-        for (int i = 0; i < places.length && !order.failed; i++) {
-            int shard = selector.choose(places[i]);
-            if (shard == ShardSelector.NONE) {
-
-                order.fail(selector.explain(places[i]));
-            } else {
-                pool(shard).want(order, i);
-            }
-        }
+    /** Gives a blank of each shard. R7: the map may lack one that a reference has named, and then its refill waits for a newer map. */
+    public void reserve(int[] shards, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+        Order order = new Order(shards.length, rootSet, caller);
+        if (shards.length == 0) caller.done(order.ids);
+        for (int i = 0; i < shards.length && !order.failed; i++) pool(shards[i]).want(order, i);
         if (order.missing > 0)
             loop.after(
                     deadlineNs - loop.now(), () -> order.fail(CallFailure.refused("a shard gave no blanks in time")));

@@ -33,6 +33,7 @@ public final class ClusterMapCache {
     private long askedNs;
     private long askedAnyNs;
     private long confirmedNs;
+    private long latestAtNs;
     private int turn;
 
     /** The latest that a node has sent, of those that were no news. */
@@ -61,6 +62,7 @@ public final class ClusterMapCache {
         askedNs = loop.now() - FRESH_NS;
         askedAnyNs = askedNs;
         confirmedNs = askedNs;
+        latestAtNs = askedNs;
         turn = loop.random().nextInt(seeds.size());
     }
 
@@ -126,6 +128,12 @@ public final class ClusterMapCache {
     public void heardOf(Link from, long version) {
         if (version > routes.map().version()) refreshFrom(from);
         else confirmedNs = loop.now();
+        if (version == routes.map().version()) latestAtNs = loop.now();
+    }
+
+    /** Whether the directory has, since then, named the map that the program had as its latest. */
+    boolean wasLatestSince(long sinceNs) {
+        return latestAtNs - sinceNs >= 0;
     }
 
     boolean isFresh() {

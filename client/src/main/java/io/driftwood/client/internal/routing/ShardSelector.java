@@ -27,6 +27,8 @@ public final class ShardSelector {
     private static final long STEP_NS = 1000 * MS;
     private static final long AVOID_FULL_NS = 500 * MS;
     private static final long LONGER_THAN_AN_ELECTION_NS = 1000 * MS;
+    private static final long MAP_WAIT_NS = 1000 * MS;
+    private static final long MAX_MAP_WAIT_NS = 2500 * MS;
 
     private final ProgramLoop loop;
     private final ClusterMapCache maps;
@@ -144,23 +146,41 @@ public final class ShardSelector {
         return isOpen.get(shard) && locators.silentNs(shard) < LONGER_THAN_AN_ELECTION_NS;
     }
 
-    /** Says why {@link #choose} found nothing, and asks for a newer map in case that is why. */
-    public CallFailure explain(Where where) {
+    /** Says why {@link #choose} found nothing for a call that began then, and asks for a newer map in case that is why. */
+    public CallFailure explain(Where where, long startNs) {
         maps.refresh();
+        String what = (where.kind() == Where.Kind.NODE ? "node " : "shard ") + where.value();
+        if (isUnlisted(where)) {
+            return isConfirmedFor(startNs)
+                    ? CallFailure.badArgument("the cluster has no " + what)
+                    : CallFailure.refused("the map, which may be out of date, has no " + what);
+        }
+        return CallFailure.refused(
+                switch (where.kind()) {
+                    case NODE -> where.value() == 0 ? "the node is not known yet" : what + " leads no shard at present";
+                    case SHARD -> what + " is not open yet";
+                    default -> "the cluster has no open shard";
+                });
+    }
+
+    /** Whether such a call should go on waiting for a newer map. */
+    public boolean awaitsMap(Where where, long startNs) {
+        boolean awaitsDirectory = isUnlisted(where) && !isConfirmedFor(startNs);
+        return loop.now() - startNs <= (awaitsDirectory ? MAX_MAP_WAIT_NS : MAP_WAIT_NS);
+    }
+
+    /** Node 0 is what a program is told of a shard that it has yet to hear of, so to name that is no mistake. */
+    private boolean isUnlisted(Where where) {
         return switch (where.kind()) {
-            case NODE ->
-                byNode.containsKey(where.value())
-                        ? CallFailure.refused("node " + where.value() + " leads no shard at present")
-                        : unknown("node " + where.value());
-            case SHARD -> unknown("open shard " + where.value());
-            default -> CallFailure.refused("the cluster has no open shard");
+            case NODE -> where.value() != 0 && !byNode.containsKey(where.value());
+            case SHARD -> maps.routes().map().shard((int) where.value()) == null;
+            default -> false;
         };
     }
 
-    private CallFailure unknown(String what) {
-        return maps.isFresh()
-                ? CallFailure.badArgument("the cluster has no " + what)
-                : CallFailure.refused("the map, which may be out of date, has no " + what);
+    /** R7. The place may be newer than any word from before the call, or than one that was on its way when that began. */
+    private boolean isConfirmedFor(long startNs) {
+        return maps.wasLatestSince(startNs + MAP_WAIT_NS);
     }
 
     private int pick(List<Integer> shards, int offset) {

@@ -8,6 +8,7 @@ import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Request.Use;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.MalformedException;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Dispatcher implements OutcomeHandler {
     private static final long MAX_BACKOFF_NS = 64 * MS;
 
-    private static final long MAP_WAIT_NS = 1000 * MS;
     private static final long BRISK_POLL_NS = 12 * MS;
     private static final long MAX_GIVING_WAY_NS = 250 * MS;
     /** X9. Most locks are gone within so many tries, and a claim would only hold others up. */
@@ -157,10 +158,9 @@ public final class Dispatcher implements OutcomeHandler {
         }
         if (shard == ShardSelector.NONE) shard = selector.choose(request.where);
         if (shard == ShardSelector.NONE) {
-
-            CallFailure nowhere = selector.explain(request.where);
-            if (loop.now() - request.startNs > MAP_WAIT_NS) fail(request, nowhere);
-            else retry(request, ShardSelector.NONE, nowhere);
+            CallFailure nowhere = selector.explain(request.where, request.startNs);
+            if (selector.awaitsMap(request.where, request.startNs)) retry(request, ShardSelector.NONE, nowhere);
+            else fail(request, nowhere);
             return;
         }
         for (int i = 0; i < request.refCount(); i++)
@@ -199,6 +199,32 @@ public final class Dispatcher implements OutcomeHandler {
     /** Takes a request on, and runs the task, which is to dispatch it, once it has found where an object is now. */
     void submitOnceLocated(Request request, long object, long deadlineNs, Runnable then) {
         if (admit(request, deadlineNs)) locateFor(request, List.of(object), then);
+    }
+
+    /** The same, once the map has a shard for the place. */
+    void submitOncePlaced(Request request, Where place, long deadlineNs, Runnable then) {
+        if (!admit(request, deadlineNs)) return;
+        Runnable unlessEnded = () -> {
+            if (!request.ended) then.run();
+        };
+        awaitPlace(place, deadlineNs, unlessEnded, failure -> fail(request, failure));
+    }
+
+    /** R7: for a place that the map has no shard for. An empty read goes there, and so waits for a newer map as any request does. */
+    public void awaitPlace(Where place, long deadlineNs, Runnable then, Consumer<CallFailure> otherwise) {
+        Request probe = new Request(0) {
+            @Override
+            protected void onReply(Reader in) {
+                then.run();
+            }
+
+            @Override
+            protected void onFailure(CallFailure failure) {
+                otherwise.accept(failure);
+            }
+        };
+        probe.where(place);
+        submit(probe, deadlineNs);
     }
 
     private void locateFor(Request request, Collection<Long> objects, Runnable then) {

@@ -43,15 +43,22 @@ public final class Migrator {
         Move move = new Move(home, caller);
         // The hint of a neighbour may be missing or stale, and unlike other requests a move would not find that out.
         if (where.kind() == Where.Kind.NEAR) {
-            dispatcher.submitOnceLocated(move, where.value(), deadlineNs, () -> {
-                move.goTo(selector.choose(where));
-                dispatcher.dispatch(move);
-            });
+            dispatcher.submitOnceLocated(move, where.value(), deadlineNs, () -> dispatchTo(move, where));
             return;
         }
+        int shard = selector.choose(where);
+        if (shard == ShardSelector.NONE) {
+            dispatcher.submitOncePlaced(move, where, deadlineNs, () -> dispatchTo(move, where));
+            return;
+        }
+        move.goTo(shard);
+        dispatcher.submit(move, deadlineNs);
+    }
+
+    private void dispatchTo(Move move, Where where) {
         move.goTo(selector.choose(where));
-        if (move.destination == ShardSelector.NONE) caller.failed(selector.explain(where));
-        else dispatcher.submit(move, deadlineNs);
+        if (move.destination == ShardSelector.NONE) dispatcher.fail(move, selector.explain(where, loop.now()));
+        else dispatcher.dispatch(move);
     }
 
     private final class Move extends Request {

@@ -46,6 +46,10 @@ final class CommitPlan implements LongUnaryOperator {
     /** A blank, or a name in its own shard's request. After the commit, the object. */
     final long[] refs;
 
+    /** A place for which the map has no shard. */
+    @Nullable
+    Where unplaced;
+
     int home = ShardSelector.NONE;
     /** X1: whether the home shard delivers other shards' new objects. Otherwise they are written first. */
     private boolean posts;
@@ -59,15 +63,15 @@ final class CommitPlan implements LongUnaryOperator {
         refs = new long[shards.length];
     }
 
-    /** Returns what is wrong, if anything is. */
+    /** Returns what is wrong, if anything is. The plan is of no use either if it leaves something {@link #unplaced}. */
     @Nullable
     CallFailure route(IntPredicate mayPostAt) {
         if (!chooseHome())
             return CallFailure.badArgument("a transaction's channels and named roots must all be on one shard");
         for (Access read : changes.reads()) assign(read);
         for (Access write : changes.writes()) assign(write);
-        Where nowhere = placeNewObjects();
-        if (nowhere != null) return selector.explain(nowhere);
+        unplaced = placeNewObjects();
+        if (unplaced != null) return null;
         long longest = longestRequestAtLeast();
         if (longest > Request.MAX_BYTES) return CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest));
         posts = participants.isEmpty() && mayPostAt.test(home) && fitsInBlanks();
@@ -220,12 +224,12 @@ final class CommitPlan implements LongUnaryOperator {
     }
 
     /** Where each blank is to come from. */
-    Where[] blanksWanted() {
+    int[] blanksWanted() {
         int count = 0;
         for (boolean takes : takesBlank) if (takes) count++;
-        Where[] places = new Where[count];
+        int[] places = new int[count];
         for (int name = shards.length - 1; name >= 0; name--)
-            if (takesBlank[name]) places[--count] = Where.shard(shards[name]);
+            if (takesBlank[name]) places[--count] = shards[name];
         return places;
     }
 

@@ -162,7 +162,12 @@ public final class Committer {
             IntPredicate postsAt = !mayPost ? home -> false : changes.sends() ? home -> true : postingPays;
             CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(postsAt);
             if (wrong != null) failed(wrong);
-            else pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
+            else if (plan.unplaced == null) pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
+            else dispatcher.awaitPlace(plan.unplaced, deadlineNs, this::placed, this::failed);
+        }
+
+        private void placed() {
+            planAgain(mayPost, "a place of the transaction was not found in time");
         }
 
         /** The blanks have come. Every request is made before any is sent, so one that is too large changes nothing. */
