@@ -244,6 +244,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
+| [new-place](new-place.md) | a shard that had just opened was called a mistake in the program | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |

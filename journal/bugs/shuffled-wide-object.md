@@ -1,20 +1,32 @@
 # shuffled-wide-object: shuffling the references of a very wide object often enough makes cycles give up
 
-**Status.** Open.
+**Status.** Open, for many such writers at once. A few are now held back, and cycles go on.
 
 **Found by** a trial of the fix for [shifted-wide-object](shifted-wide-object.md). It is what is left of that.
 
 **How it showed.** On three processes with 3 million objects, two objects of 200,000 references to another shard were shuffled 14 times a second in all. 21 of 25 cycles were completed, and with
 a small heap 45 of 45. A longer mark could lose every one. Nothing is lost.
 
-Seed 2827408 of the simulator, at `8334d3ba`, fails in the same way with no wide object: it draws a queue of ten references, and not a million, which overflows in nine cycles of one
-outage. Each begins a new outage boundary, and the check allows four. It was left as it is.
+Seed 2827408 of the simulator, at `8334d3ba`, fails in the same way with no wide object: it draws a queue of ten references, and not two million, which overflows in nine cycles of one
+outage. Each begins a new outage boundary, and the check allows four. It was left as it is, and the fix does not reach it: one request can overflow such a queue.
 
-**Cause.** `KeptRefs` finds runs, so each shuffle counts as cutting every edge, and the remote SATB queue fills faster than it drains (G7).
+**Cause.** `KeptRefs` finds runs, so each shuffle counts as cutting every edge, and the remote SATB queue fills faster than it drains (G7). Nothing slowed the writer.
 
-**Fix.** Not made. An exact set of the new image's references would mend a shuffle, but would lengthen [a pause that is too long already](wide-barrier.md), and would do nothing for writes that
-really replace every reference. Those come under promise 4's limit of two million unanswered marks.
+**Fix.** In part, by rule G9 in [collector.md](../../docs/collector.md). A frame that cuts 4,096 references to other shards is a flood. While the queue is over a quarter full, the leader drops that program's next
+writes, which the client sends again, for 1.5 s times the queue's fullness. It is safe because any frame may be lost, and nothing replicated has changed.
 
-**Tests.** `BeforeImageCostTest.andWritesThatReverseTheFields`, expected to fail.
+The wait is for each program, and has a bound, so that a shard which is down holds up no write for long. So a dozen programs that each replace 200,000 references at the same moment still overflow the queue.
+Nor is anybody held back for what a migration or a local collection cuts. A wait with no bound would end calls as unknown. An exact set of the queue's references would mend only shuffles, and would lengthen
+[a pause that is too long already](wide-barrier.md). Neither was built.
 
-**Cost.** None.
+**Tests.** `FloodedSatbQueueTest`. Two of its tests fail without the fix, and the one with a dozen writers is expected to fail. It replaces `BeforeImageCostTest.andWritesThatReverseTheFields`, whose writer could not
+send a frame again, and whose marks were never answered: to give that cycle up is G7.
+
+On three processes with 2.4 million objects, two programs each shuffled an object of 200,000 references as fast as they could for 40 s, while cycles were asked for. Once each, on three cores:
+
+| | cycles begun | completed | shuffles | failed | the slowest |
+|---|--:|--:|--:|--:|--:|
+| before | 16 | 1 | 289 | 0 | 1.8 s |
+| after | 12 | 11 | 159 | 0 | 1.2 s |
+
+**Cost.** Such a program's writes to that shard, small ones too, wait for the collector: up to 1.5 s, and then for the client's next try. That is against promise 5. Other programs do not wait. No format changes.

@@ -95,6 +95,11 @@ public final class CycleState {
         return remoteSatb;
     }
 
+    /** The share of its bound that the remote SATB queue has reached. */
+    public double remoteSatbFullness() {
+        return (double) remoteSatb.size() / (maxRemoteSatb + transitRoom);
+    }
+
     public Bitmap allocatedInCycle() {
         return allocatedInCycle;
     }

@@ -50,6 +50,15 @@ final class RequestHandler {
     /** For so long after a majority has let it begin, a leader answers a search for it without asking them again. */
     private static final long NEW_LEADER_NS = 100_000_000;
 
+    /** G9. A frame that cuts so many references to other shards is a flood. */
+    private static final int FLOOD_CUTS = 4096;
+
+    /** Of the remote SATB queue. Marks that keep pace leave it shorter. */
+    private static final double BEHIND_FULLNESS = 0.25;
+
+    /** How long a flood's program waits if that queue is all but full. */
+    private static final long MAX_HOLD_NS = 1_500_000_000;
+
     private final Group group;
     private final Loop loop;
     private final long beganNs;
@@ -89,6 +98,11 @@ final class RequestHandler {
         int readsWaiting;
 
         int writesWaiting;
+
+        /** G9: whether any of its frames was a flood, and when the latest was applied. */
+        boolean hasFlooded;
+
+        long floodedNs;
 
         ClientConnection(Link link) {
             this.link = link;
@@ -269,7 +283,17 @@ final class RequestHandler {
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
-        if (propose(program, client, body)) client.lastProposed = number;
+        if (!isHeldBack(client) && propose(program, client, body)) client.lastProposed = number;
+    }
+
+    /**
+     * G9. A program that cuts references faster than their marks are answered would have every cycle given up. So its next
+     * frame is dropped, and sent again. Only for a while, since the marks may be for a shard that is down.
+     */
+    private boolean isHeldBack(ClientConnection client) {
+        if (!client.hasFlooded) return false;
+        double fullness = state.collector.remoteSatbFullness();
+        return fullness > BEHIND_FULLNESS && loop.nanoTime() - client.floodedNs < fullness * MAX_HOLD_NS;
     }
 
     private boolean propose(int program, ClientConnection client, Reader body) {
@@ -325,10 +349,14 @@ final class RequestHandler {
         return collector.clientRoots(program);
     }
 
-    /** A frame of so many requests has been applied. */
-    void wrote(int count) {
+    /** A frame of so many requests has been applied, and has added so many references to the remote SATB queue. */
+    void wrote(int program, int count, long remoteCuts) {
         requests += count;
         collector.noteChange();
+        ClientConnection client = remoteCuts < FLOOD_CUTS ? null : clients.get(program);
+        if (client == null) return;
+        client.hasFlooded = true;
+        client.floodedNs = loop.nanoTime();
     }
 
     private void mark(int program, Link from, MarkMessage mark) {

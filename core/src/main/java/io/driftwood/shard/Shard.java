@@ -221,6 +221,7 @@ public final class Shard implements StateMachine {
         sessions.forget(session, write.resolved());
         ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(program);
         long heldBytes = session.replies.bytes();
+        long cutsBefore = state.collector.remoteCuts();
         Writer reply = sessions.beginReply(number);
         int count = interpreter.run(
                 frame,
@@ -232,7 +233,7 @@ public final class Shard implements StateMachine {
                 sessions.quota.roomBytes(heldBytes),
                 sessions.quota.refusal(heldBytes));
         sessions.endReply(session, number, interpreter.unrun(), link);
-        if (handler != null) handler.wrote(count);
+        if (handler != null) handler.wrote(program, count, state.collector.remoteCuts() - cutsBefore);
     }
 
     /**

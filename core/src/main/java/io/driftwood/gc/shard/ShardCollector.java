@@ -92,6 +92,16 @@ public final class ShardCollector {
         if (leader != null) leader.local.export(ref);
     }
 
+    /** How many references the barrier has queued for other shards in this cycle. */
+    public long remoteCuts() {
+        return state.remoteSatb().end();
+    }
+
+    /** G9: the share of its bound that their queue has reached. */
+    public double remoteSatbFullness() {
+        return state.remoteSatbFullness();
+    }
+
     public int fencedCount() {
         return state.expired().count();
     }

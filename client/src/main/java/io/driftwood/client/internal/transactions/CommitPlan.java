@@ -228,8 +228,7 @@ final class CommitPlan implements LongUnaryOperator {
         int count = 0;
         for (boolean takes : takesBlank) if (takes) count++;
         int[] places = new int[count];
-        for (int name = shards.length - 1; name >= 0; name--)
-            if (takesBlank[name]) places[--count] = shards[name];
+        for (int name = shards.length - 1; name >= 0; name--) if (takesBlank[name]) places[--count] = shards[name];
         return places;
     }
 

@@ -1,0 +1,140 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.gc.Phase;
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** G9, with the default settings: writes that replace a wide object's references faster than another shard takes the marks. */
+class FloodedSatbQueueTest {
+    private static final int WIDTH = 200_000;
+    private static final long STEP_NS = 50_000_000;
+
+    /** So the other shard takes a million marks a second, and a writer that is not held back cuts four million. */
+    private static final int BATCHES_PER_STEP = 50;
+
+    private final Rig rig = new Rig(1 << 30);
+    private final BitSet acknowledged = new BitSet();
+    private int programs = 1;
+    private int images;
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    /** A program with a wide object of its own. It sends a write again in each step until that is answered. */
+    private final class Client {
+        final int program = ++programs;
+        final Rig.Wire link = new Rig.Wire();
+        final long object = rig.results(image(new Writer().code(Op.ALLOCATE))).i64();
+        Writer request = image(new Writer().code(Op.SET_IMAGE).i64(object));
+        long written;
+
+        boolean send(Writer request) {
+            Writer frame = new Writer().i64(written + 1).i64(written).i64(written);
+            rig.leader.fromProgram(
+                    MessageType.WRITE,
+                    program,
+                    link,
+                    Reader.of(frame.bytes(request.toArray()).toArray()));
+            rig.settle();
+            if (link.frames.poll() == null) return false;
+            written++;
+            return true;
+        }
+
+        boolean replaceAll() {
+            if (!send(request)) return false;
+            request = image(new Writer().code(Op.SET_IMAGE).i64(object));
+            return true;
+        }
+
+        boolean replaceOne() {
+            return send(
+                    new Writer().code(Op.SET_REF).i64(object).i32(0).i64(Refs.of(Rig.OTHER_SHARD, 0, programs + 1)));
+        }
+    }
+
+    /** No two have a reference in common. */
+    private Writer image(Writer request) {
+        request.i64(ObjectLayout.header(0, WIDTH, 0, 0));
+        images++;
+        for (int field = 0; field < WIDTH; field++) request.i64(Refs.of(Rig.OTHER_SHARD, field, images));
+        return request;
+    }
+
+    private void step(int batches) {
+        rig.nowNs += STEP_NS;
+        rig.settle();
+        while (batches > 0 && !rig.otherShard.frames.isEmpty()) {
+            Reader frame = Reader.of(rig.otherShard.frames.remove());
+            if (MessageType.read(frame) != MessageType.SHARD_MARK) continue;
+            frame.skip(4);
+            Writer ack = new Writer().u16(Rig.OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
+            frame.skip(1);
+            for (long ref : frame.longs()) acknowledged.set((Refs.generation(ref) - 1) * WIDTH + Refs.slot(ref));
+            rig.fromOtherShard(MessageType.SHARD_MARK_ACK, ack);
+            batches--;
+        }
+    }
+
+    @Test
+    void theWriterWaitsAndNeitherTheCycleNorAMarkIsLost() {
+        Client writer = new Client();
+        rig.barrierOn(1);
+        for (int steps = 0; writer.written < 30; steps++) {
+            assertTrue(steps < 150, "the writer goes at about the pace of the marks");
+            writer.replaceAll();
+            step(BATCHES_PER_STEP);
+        }
+        assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+        step(Integer.MAX_VALUE);
+        assertEquals(30 * WIDTH, acknowledged.nextClearBit(0));
+    }
+
+    @Test
+    void otherProgramsDoNotWait() {
+        Client writer = new Client();
+        Client other = new Client();
+        rig.barrierOn(1);
+        for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < 5);
+        for (int writes = 0; writes < 5; writes++) assertTrue(other.replaceOne());
+    }
+
+    @Test
+    void aSilentShardHoldsNoWriteForLong() {
+        Client writer = new Client();
+        rig.barrierOn(1);
+        for (long sinceNs = rig.nowNs; writer.written < 13; step(0)) {
+            assertTrue(rig.nowNs - sinceNs <= 1_500_000_000L);
+            if (writer.replaceAll()) sinceNs = rig.nowNs;
+        }
+        assertEquals(Phase.GAVE_UP, rig.poll().phase());
+    }
+
+    @Test
+    @KnownBug("shuffled-wide-object")
+    void theCycleSurvivesADozenSuchWritersAtOnce() {
+        List<Client> writers =
+                IntStream.range(0, 12).mapToObj(_ -> new Client()).toList();
+        rig.barrierOn(1);
+        for (int steps = 0; steps < 10; steps++) {
+            writers.forEach(Client::replaceAll);
+            step(BATCHES_PER_STEP);
+        }
+        assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+    }
+}
