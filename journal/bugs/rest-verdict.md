@@ -9,9 +9,11 @@
 **Cause.** The check's mistake, as was confirmed independently. The seed has the slowest collector that is drawn, and 13,000 objects on one shard, so
 a cycle takes 2.1 s. The collector then rests five times as long, [as it should](../../docs/collector.md).
 
-**Fix.** The check is as it was. One that left out five times each cycle's length was tried, and withdrawn: an independent reading found that it
-excused rests which had not been taken. A replacement should excuse only time that was measured idle, up to that bound.
+**Fix.** The check's 40 s no longer count the time in which the coordinator was seen idle under an outage boundary, up to five times the length of the cycle that it had just
+completed (`RestClock`). A cycle that fails earns nothing, nor does one that drags on, nor a rest that is not taken. So 40 s of anything else still fail.
 
-**Tests.** At 989336c7 the seed passes every other check, given more time.
+An earlier replacement left out five times each cycle's length, and was withdrawn: an independent reading found that it excused rests which had not been taken.
 
-**Cost.** About one new seed in 20,000 fails in this way.
+**Tests.** `RestClockTest`. At 989336c7 the seed fails, and passes with this check put in.
+
+**Cost.** None. No seed's schedule changes.

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 
 /** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
@@ -155,7 +156,11 @@ public final class Simulation {
             if (!watch.hasSeenEnough()) reads.follow(workload.programs());
         });
         cluster.onCycle(watch);
-        await("cycles stop in a clean outage", watch::hasSeenEnough);
+        RestClock rests = new RestClock();
+        await("cycles stop in a clean outage", watch::hasSeenEnough, () -> {
+            rests.look(cluster.cycle());
+            return rests.restedNs();
+        });
         cluster.onCycle(_ -> {});
         heal();
         workload.shardIsAbsent(false);
@@ -288,9 +293,15 @@ public final class Simulation {
     }
 
     private void await(String complaint, BooleanSupplier goal) {
+        await(complaint, goal, () -> 0);
+    }
+
+    /** @param excusedNs is asked at each look how much of the time so far does not count */
+    private void await(String complaint, BooleanSupplier goal, LongSupplier excusedNs) {
         long endNs = world.nowNs() + PATIENCE_NS;
         while (world.violation() == null && !goal.getAsBoolean()) {
-            if (world.nowNs() >= endNs) world.fail(complaint, cluster.describe() + workload.describe());
+            if (world.nowNs() - excusedNs.getAsLong() >= endNs)
+                world.fail(complaint, cluster.describe() + workload.describe());
             world.runFor(LOOK_EVERY_NS);
         }
     }

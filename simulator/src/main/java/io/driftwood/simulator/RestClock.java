@@ -1,0 +1,33 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+
+import io.driftwood.wire.CycleStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up the time that the collector has been seen to rest in an outage, as it should: for up to five times a completed cycle's length. */
+final class RestClock {
+    private static final int REST_PER_CYCLE = 5;
+
+    /** At the last look, unless it was not resting. */
+    private @Nullable CycleStatus resting;
+
+    private long restedMs;
+
+    /** @param status null if there is no coordinator */
+    void look(@Nullable CycleStatus status) {
+        CycleStatus before = resting;
+        // A cycle that fails earns no rest. It leaves no outage boundary, and nor has a new coordinator one.
+        boolean rests = status != null
+                && status.phase().equals("IDLE")
+                && !status.boundary().isNone();
+        resting = rests ? status : null;
+        if (before == null || resting == null || before.cycle() != resting.cycle()) return;
+        long untilMs = Math.min(resting.phaseMs(), REST_PER_CYCLE * resting.lastCycleMs());
+        restedMs += Math.max(0, untilMs - before.phaseMs());
+    }
+
+    long restedNs() {
+        return restedMs * MS;
+    }
+}
