@@ -10,6 +10,14 @@
 
 **Fix.** A leader logs `CALL_OFF` for the moves to a shard that has answered for none in 3 s, or longer for a large object. The object thaws. Its references are copied and pinned until the destination has answered `DROP`, since that may have saved the body. Those copies may pass a full shard's limit by a thirty-second, up to 8 MiB ([tester-moves-1](tester-moves-1.md)). A source with no room even then leaves the object frozen, which `FullShardMovesTest` has as a known bug. To find a moved object without its birthplace would take a second index of all moves, on other nodes, or rewriting every reference to it. That was not tried.
 
-**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. On real processes the write that was always refused is now done, and the read is still refused.
+Two fixes for the full source were tried. Each thawed the object, and each brought a worse bug, so neither was kept.
+
+- **No bound on the copies.** They took the room that is kept for messages which go back, and such a message was refused, so it could be lost (T2). A shard could also come to twice its limit.
+- **No copy where there is no room.** What the body had pointed to was then pinned by nothing, while the destination may have a pinned copy that points to it. No program should ever reach that copy,
+  but promise 3 says that nothing which a migration reaches is freed, and the simulator's oracle counts it so.
+
+To refuse such a move at its start would keep wide objects from ever leaving a full shard, and was not built.
+
+**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. `FullShardMovesTest` has a test that each of the two failed fixes breaks. On real processes the write that was always refused is now done, and the read is still refused.
 
 **Cost.** Protocol and log: one stage and one record. A move across an outage of over 3 s is now refused, where it used to wait.

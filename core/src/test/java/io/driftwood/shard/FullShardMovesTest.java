@@ -1,8 +1,10 @@
 package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -40,6 +42,26 @@ class FullShardMovesTest implements ShardObserver {
     @KnownBug("shards-4")
     void soDoesOneWhoseReferencesTakeMoreThanTheOverdraft() {
         assertEquals(Outcome.OK, unlink(stuckObject(LIMIT_BYTES / 8 / Long.BYTES)));
+    }
+
+    /** T2. A fix for the test above must not take the room that this needs. */
+    @Test
+    void aMessageStillGoesBackBesideSuchAnObject() {
+        long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(10)).i64();
+        stuckObject(LIMIT_BYTES / 8 / Long.BYTES);
+        Writer putBack = new Writer().code(Op.PUT_BACK).i64(channel).i64(ObjectLayout.header(0, 0, 0, 0));
+        assertEquals(Outcome.OK, Outcome.read(rig.write(putBack)));
+    }
+
+    /** T4. Nor may it let go of what the destination's copy points to. */
+    @Test
+    void whatItPointedToStaysPinned() {
+        long object = stuckObject(LIMIT_BYTES / 8 / Long.BYTES);
+        long target = rig.leader.edges(object)[0];
+        unlink(object);
+        assertTrue(Arrays.stream(rig.leader.pins())
+                .flatMap(pin -> Arrays.stream(rig.leader.edges(pin)))
+                .anyMatch(ref -> ref == target));
     }
 
     @Test
