@@ -104,6 +104,14 @@ class RequestsTest {
         assertEquals(7, taken.i64());
     }
 
+    /** R7: a program sends one to wait for a shard that its map lacked. */
+    @Test
+    void aReadOfNothingIsAnswered() {
+        rig.submit(MessageType.READ, List.of(new byte[0]));
+        rig.settle();
+        assertEquals(Outcome.OK, Outcome.read(rig.nextReply()));
+    }
+
     @Test
     void aNameThatIsNotUtf8IsRefusedRatherThanTakenForAnother() {
         Writer request = new Writer().code(Op.SWAP_ROOT).bytes(new byte[] {-1}).i64(Rig.REMOTE);
