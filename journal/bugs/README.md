@@ -228,6 +228,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |
 | [fourth-voter](fourth-voter.md) | status took a shard that needed an operator for one that was electing | fixed |
 | [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back if its client is slow to join again after an expiry | **open** |
+| [tester-out5-1](tester-out5-1.md) | a close that gave up after 30 s lost what a message pointed to, or gave a message only to a handler that logs | fixed |
+| [may-be-back](may-be-back.md) | a message that `close` hands over may be in its channel too | **open** |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |

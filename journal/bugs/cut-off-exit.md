@@ -2,7 +2,7 @@
 
 **Status.** Fixed, unless the message points to objects and the program expires, which is [tester-out4-1](tester-out4-1.md). A program that is killed still loses what it holds, as promise 10 says.
 So does a consumer that is still in a receive at SIGTERM while its shard is paused: it exits in seconds, the receive fails with `mayHaveTakenEffect`, and what its unanswered take found is lost.
-The fix caused three hangs: [tester-exit-1](tester-exit-1.md), [tester-exit-2](tester-exit-2.md) and [tester-exit-3](tester-exit-3.md).
+A close that could hand the message to somebody still gave up, until [tester-out5-1](tester-out5-1.md). The fix caused three hangs: [tester-exit-1](tester-exit-1.md), [tester-exit-2](tester-exit-2.md) and [tester-exit-3](tester-exit-3.md).
 
 **Found by** the outside check, seed 3811. It is what is left of [stranded-messages](stranded-messages.md).
 

@@ -218,7 +218,8 @@ public final class Driftwood implements AutoCloseable {
 
     /**
      * Lets go of every handle and leaves the cluster, after up to three seconds for takes that have left, or 30 for putting
-     * back messages that it has taken for nobody, or may have. Calls in flight fail with {@link ClosedException}. When the
+     * back messages that it has taken for nobody, or may have. If one of those points to objects, it waits for as long as that may
+     * yet go back, since nothing else would keep them. Calls in flight fail with {@link ClosedException}. When the
      * JVM exits, the client is {@link #closeUnattended closed for you}, unless {@link Options#stayOpenAtExit} was asked for.
      *
      * @throws UnreturnedMessagesException with the messages that it could not put back, and the takes whose outcome it
@@ -231,8 +232,8 @@ public final class Driftwood implements AutoCloseable {
 
     /**
      * The same, for a caller that would only log that exception, as a framework does. It goes to the {@link
-     * Thread#setDefaultUncaughtExceptionHandler default handler} instead. If none is set, this does not give up after 30
-     * seconds, but waits for as long as it has messages in hand that may yet go back. A handler is given 30 seconds.
+     * Thread#setDefaultUncaughtExceptionHandler default handler} instead. That too may only log it, so this does not give up after 30
+     * seconds, but waits for as long as it has any messages in hand that may yet go back. A handler is given 30 seconds.
      */
     public void closeUnattended() {
         membership.closeUnattended();

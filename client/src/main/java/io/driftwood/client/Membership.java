@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
  *
  * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake,
- * and gives up on those in hand only if it can hand them to somebody, or they can never go back.
+ * and gives up on those in hand only if it can hand them whole to a caller of close, or they can never go back.
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
@@ -60,7 +60,7 @@ final class Membership {
         this.options = options;
         current = joinedAs(first, 0, options);
         exitHook = first.hasOwnLoop() && options.closesAtExit
-                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), this::mayHoldOut)
+                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), () -> !gone.isDone())
                 : null;
     }
 
@@ -259,18 +259,13 @@ final class Membership {
         var unused = connection.closeAsync();
     }
 
-    /** Whether the close has yet to end, and would only print the messages that it gave up on. */
-    private boolean mayHoldOut() {
-        return !gone.isDone() && !stranded.canBeHandedOver();
-    }
-
     private synchronized void reviewLateClose() {
         if (gone.isDone() || isOutOfTime) return;
         // Somebody may yet call close, as from a shutdown hook, and a program that has stopped drops what is posted.
         EACH_SECOND.execute(this::reviewLateClose);
         Connection connection = current.connection;
-        if (!mayHoldOut()) stopWaiting();
-        else if (isSeeking) holdOutFor(orphansInHand());
+        if (isSeeking)
+            holdOutFor(orphans.stream().filter(StrandedMessage::isInHand).toList());
         else connection.engine.post(() -> countInHand(connection));
     }
 
@@ -281,8 +276,9 @@ final class Membership {
         if (isOutOfTime) connection.engine.program.close(Engine.STOPPED, () -> {});
     }
 
-    private void holdOutFor(long inHand) {
-        if (inHand == 0) {
+    /** A handler of uncaught exceptions may only log them, and not even a caller can be given what they point to. */
+    private void holdOutFor(List<StrandedMessage> inHand) {
+        if (inHand.isEmpty() || (stranded.isHeard() && inHand.stream().noneMatch(StrandedMessage::pointsToObjects))) {
             stopWaiting();
             return;
         }
@@ -290,7 +286,7 @@ final class Membership {
             LOG.warn(
                     "the client can't close until it has put back messages that it took for nobody: {} in hand."
                             + " It will go on trying. To kill it may lose them",
-                    inHand);
+                    inHand.size());
         hasWarned = true;
         try {
             stopIfShutOut();
@@ -313,10 +309,6 @@ final class Membership {
             if (asker.isShutOutBy(nodes)) stopWaiting();
             else nodes.forEach(asker::askForMap);
         });
-    }
-
-    private long orphansInHand() {
-        return orphans.stream().filter(StrandedMessage::isInHand).count();
     }
 
     /** However many programs it has taken, a close has only so long. */

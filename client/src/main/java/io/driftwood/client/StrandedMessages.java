@@ -56,11 +56,6 @@ final class StrandedMessages {
         return isHeard;
     }
 
-    /** Whether any of the program's code would be given them. If not, they would only be printed. */
-    synchronized boolean canBeHandedOver() {
-        return isHeard || Thread.getDefaultUncaughtExceptionHandler() != null;
-    }
-
     synchronized void throwOnce() {
         if (Thread.currentThread() == reporter) return; // A handler that calls close has them already.
         UnreturnedMessagesException failure = untold;

@@ -344,13 +344,13 @@ class UnansweredTakesTest {
     @Test
     void onlyWhatIsKnownToBeAMessageAndCanGoBackCountsAsInHand() {
         abandonTwo();
-        assertEquals(0, stage.engine().program.messagesInHand());
+        assertEquals(0, stage.engine().program.messagesInHand().size());
         expireAndInherit();
-        assertEquals(0, stage.engine().program.messagesInHand());
-        assertEquals(0, heir.engine().program.messagesInHand());
+        assertEquals(0, stage.engine().program.messagesInHand().size());
+        assertEquals(0, heir.engine().program.messagesInHand().size());
         heir.reply(heir.one(MessageType.READ), took(FIRST), took(image(id(2, 9))));
         sayThatNothingWasKept();
-        assertEquals(1, heir.engine().program.messagesInHand());
+        assertEquals(1, heir.engine().program.messagesInHand().size());
     }
 
     @Test
@@ -358,10 +358,10 @@ class UnansweredTakesTest {
         stage.reply(abandonTwo(), ok(found(id(1, 2), FIRST)), ok(absent(0)));
         stage.pass(20);
         stage.one(MessageType.WRITE);
-        assertEquals(1, stage.engine().program.messagesInHand());
+        assertEquals(1, stage.engine().program.messagesInHand().size());
         expireAndInherit();
-        assertEquals(1, stage.engine().program.messagesInHand());
-        assertEquals(1, heir.engine().program.messagesInHand());
+        assertEquals(1, stage.engine().program.messagesInHand().size());
+        assertEquals(1, heir.engine().program.messagesInHand().size());
     }
 
     @Test

@@ -167,7 +167,7 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link ChannelTable#messagesInHand}. */
-    public long messagesInHand() {
+    public List<StrandedMessage> messagesInHand() {
         return channels.messagesInHand();
     }
 

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,9 +172,8 @@ final class ChannelReceiver {
     }
 
     /** See {@link ChannelTable#messagesInHand}. */
-    long messagesInHand() {
-        return kept.count()
-                + inherited.all().stream().filter(StrandedMessage::isInHand).count();
+    Stream<StrandedMessage> messagesInHand() {
+        return Stream.concat(kept.inHand(), inherited.all().stream().filter(StrandedMessage::isInHand));
     }
 
     void woken() {

@@ -29,7 +29,7 @@ public final class ChannelTable {
     private static final long CALL_OFF_NS = 1000 * MS;
     private static final long CLOSE_NS = 3000 * MS;
 
-    /** For how long a close tries to put messages back, if there is somebody to hand them to instead. */
+    /** For how long a close tries to put messages back, if it can hand them whole to a caller instead. */
     public static final long PATIENT_CLOSE_NS = 30_000 * MS;
 
     private final ProgramLoop loop;
@@ -174,13 +174,13 @@ public final class ChannelTable {
         return stranded.all();
     }
 
-    /** How many messages it has that may yet go back. A take with no answer is none: every consumer of an empty channel has those. */
-    public long messagesInHand() {
+    /** The messages that it has and that may yet go back. A take with no answer is none: every consumer of an empty channel has those. */
+    public List<StrandedMessage> messagesInHand() {
         if (loop.ended() != null)
-            return stranded().stream().filter(StrandedMessage::isInHand).count();
+            return stranded().stream().filter(StrandedMessage::isInHand).toList();
         return receivers.values().stream()
-                .mapToLong(ChannelReceiver::messagesInHand)
-                .sum();
+                .flatMap(ChannelReceiver::messagesInHand)
+                .toList();
     }
 
     boolean isClosing() {

@@ -62,6 +62,12 @@ final class KeptMessages {
         return unclaimed.size() + returning.size() + lent.size();
     }
 
+    Stream<StrandedMessage> inHand() {
+        return Stream.of(unclaimed, lent, returning)
+                .flatMap(Collection::stream)
+                .map(message -> StrandedMessage.of(channel, message.image(), null, stranded.program()));
+    }
+
     /** A take that left now could overtake those. */
     boolean isPuttingBack() {
         return !returning.isEmpty();

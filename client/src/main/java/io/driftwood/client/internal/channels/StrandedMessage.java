@@ -50,7 +50,7 @@ public record StrandedMessage(
         return holder != NOBODY || !pointsToObjects();
     }
 
-    boolean pointsToObjects() {
+    public boolean pointsToObjects() {
         if (image == null) return false;
         for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
             if (Bytes.i64(image, ObjectLayout.refOffset(field)) != Refs.NULL) return true;

@@ -1,0 +1,131 @@
+package io.driftwood.embedded;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Message;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.UnreturnedMessagesException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+
+/** Promise 10. Three clients close, each with a message in hand, in one outage that outlasts the 30 s of a close. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CloseInAnOutageTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration OUTAGE = Duration.ofSeconds(36);
+
+    private final EmbeddedCluster cluster = EmbeddedCluster.start();
+    private final Scope scope = cluster.connect().scope(PATIENCE);
+
+    private final List<Driftwood> consumers = new ArrayList<>();
+
+    /** By the name of each client's channel. */
+    private final Map<String, Throwable> handedOver = new ConcurrentHashMap<>();
+
+    private final Map<String, Boolean> endedInTheOutage = new ConcurrentHashMap<>();
+
+    @BeforeAll
+    @Timeout(180)
+    void closeThemAll() throws InterruptedException {
+        List<Thread> closers = new ArrayList<>();
+        try (Scope brief = cluster.connect().scope(PATIENCE)) {
+            Draft pointing = Draft.of().refs(brief.allocate(Draft.of().longs(7)));
+            closers.add(closer("pointing", brief, pointing, Driftwood::close));
+            closers.add(closer("plain", brief, Draft.of().longs(1), Driftwood::close));
+            closers.add(closer("unattended", brief, Draft.of().longs(1), Driftwood::closeUnattended));
+        }
+        var before = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, e) -> {
+            if (e instanceof UnreturnedMessagesException) handedOver.put("unattended", e);
+        });
+        try {
+            cluster.awaitSettled();
+            cluster.nodes().forEach(EmbeddedNode::pause);
+            closers.forEach(Thread::start);
+            Thread.sleep(OUTAGE);
+            for (Thread closer : closers) endedInTheOutage.put(closer.getName(), !closer.isAlive());
+            cluster.awaitSettled();
+            for (Thread closer : closers) assertTrue(closer.join(PATIENCE));
+            consumers.forEach(cluster::expire); // One that closed in the outage could not leave.
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(before);
+        }
+    }
+
+    /** Has a new client take the message, and gives the thread that will close it. */
+    private Thread closer(String name, Scope sender, Draft message, Consumer<Driftwood> close) {
+        Ref channel = sender.openChannel(Place.anywhere(), 1);
+        sender.setRoot(name, channel);
+        sender.send(channel, message);
+        Driftwood heap = Driftwood.connect(cluster.options().stayOpenAtExit());
+        consumers.add(heap);
+        Scope theirs = heap.scope(PATIENCE);
+        Ref same = requireNonNull(theirs.getRoot(name));
+        CompletableFuture<Void> taken = new CompletableFuture<>();
+        Thread.startVirtualThread(new FutureTask<>(() -> theirs.receive(same, PATIENCE, _ -> {
+            taken.complete(null);
+            return new CompletableFuture<Message>();
+        })));
+        taken.join();
+        return Thread.ofVirtual().name(name).unstarted(() -> {
+            try {
+                close.accept(heap);
+            } catch (UnreturnedMessagesException e) {
+                handedOver.put(name, e);
+            }
+        });
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    private List<Message> drain(String name) throws InterruptedException {
+        Ref channel = requireNonNull(scope.getRoot(name));
+        List<Message> arrived = new ArrayList<>();
+        for (var next = scope.receive(channel, Duration.ZERO);
+                next.isPresent();
+                next = scope.receive(channel, Duration.ZERO)) arrived.add(next.get());
+        return arrived;
+    }
+
+    @Test
+    void aCloseWaitsForAMessageThatPointsToObjects() throws InterruptedException {
+        assertEquals(null, handedOver.get("pointing"));
+        cluster.awaitCollection();
+        List<Message> arrived = drain("pointing");
+        assertEquals(1, arrived.size());
+        assertEquals(7, scope.getLong(requireNonNull(arrived.getFirst().ref(0)), 0));
+    }
+
+    @Test
+    void anUnattendedOneWaitsForAnyThoughThereIsAHandler() throws InterruptedException {
+        assertEquals(null, handedOver.get("unattended"));
+        assertEquals(1, drain("unattended").size());
+    }
+
+    @Test
+    void aCallerIsGivenAMessageThatPointsToNothingAndWaitsNoLonger() {
+        assertEquals(true, endedInTheOutage.get("plain"));
+        assertTrue(handedOver.containsKey("plain"));
+    }
+}
