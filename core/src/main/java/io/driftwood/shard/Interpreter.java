@@ -59,6 +59,7 @@ final class Interpreter {
 
     private int entryBudgetBytes;
     private int program;
+    private int token;
     private FrameKind kind = FrameKind.READ;
 
     /** An expectation of this request was not met. That is too common to be thrown: unwinding takes microseconds. */
@@ -91,6 +92,11 @@ final class Interpreter {
 
     void beginEntry() {
         entryBudgetBytes = ENTRY_BUDGET_BYTES;
+    }
+
+    /** For a frame that writes, what its record says of the sender's token. */
+    void beginWrite(int token) {
+        this.token = token;
     }
 
     /**
@@ -456,8 +462,8 @@ final class Interpreter {
         if (lifeMs <= 0) throw new RequestFailure("a ticket's life must be positive");
         if (lifeMs > Limit.TICKET_LIFE_MS.max()) throw new RequestFailure(Limit.TICKET_LIFE_MS.exceededBy(lifeMs));
         if (state.pins.ticket(number) != null) throw new RequestFailure("that ticket exists already");
-        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw RequestFailure.busy(Limit.TICKETS);
-        var ticket = new Pins.Ticket(number, ref, state.clockMs + lifeMs);
+        state.pins.checkRoomForTicket(token);
+        var ticket = new Pins.Ticket(number, ref, state.clockMs + lifeMs, token);
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
     }

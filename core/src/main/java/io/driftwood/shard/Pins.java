@@ -21,18 +21,24 @@ import org.jspecify.annotations.Nullable;
 final class Pins {
     static final int MAX_NAME_BYTES = Limit.ROOT_NAME_BYTES.max();
     static final int MAX_ROOTS = Limit.ROOTS.max();
-    static final int MAX_TICKETS = Limit.TICKETS.max();
-    private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE);
+    static final int NO_TOKEN = 0;
+    private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE, NO_TOKEN);
 
     private final TreeMap<String, Long> roots = new TreeMap<>();
     private final Map<Long, Ticket> tickets = new HashMap<>();
     private final TreeSet<Ticket> byEnd =
             new TreeSet<>(Comparator.comparingLong(Ticket::endMs).thenComparingLong(Ticket::number));
 
-    private int rootBytes;
+    private final Map<Integer, Integer> countByToken = new HashMap<>();
 
-    /** @param endMs by the shard's clock */
-    record Ticket(long number, long ref, long endMs) {}
+    private int rootBytes;
+    private int ticketsWithTokens;
+
+    /**
+     * @param endMs by the shard's clock
+     * @param token stands for the one that its issuer showed
+     */
+    record Ticket(long number, long ref, long endMs, int token) {}
 
     long root(String name) {
         return roots.getOrDefault(name, Refs.NULL);
@@ -58,18 +64,24 @@ final class Pins {
         return tickets.get(number);
     }
 
-    int ticketCount() {
-        return tickets.size();
+    /** Promise 15: a ticket outlasts its issuer, so no one token may take all the places. */
+    void checkRoomForTicket(int token) {
+        if (countByToken.getOrDefault(token, 0) >= Limit.TICKETS.max()) throw RequestFailure.busy(Limit.TICKETS);
+        if (tickets.size() >= Limit.TICKETS_OF_ALL.max()) throw RequestFailure.busy(Limit.TICKETS_OF_ALL);
     }
 
     void add(Ticket ticket) {
         check(tickets.put(ticket.number(), ticket) == null, "T2: a ticket is issued once");
         byEnd.add(ticket);
+        countByToken.merge(ticket.token(), 1, Integer::sum);
+        if (ticket.token() != NO_TOKEN) ticketsWithTokens++;
     }
 
     void remove(Ticket ticket) {
         check(tickets.remove(ticket.number()) != null, "T2: a ticket ends once");
         byEnd.remove(ticket);
+        countByToken.computeIfPresent(ticket.token(), (_, count) -> count == 1 ? null : count - 1);
+        if (ticket.token() != NO_TOKEN) ticketsWithTokens--;
     }
 
     @Nullable
@@ -117,7 +129,7 @@ final class Pins {
 
     /** About what {@link #write} would take. It only reads counters. */
     long bytes() {
-        return rootBytes + 3L * Long.BYTES * tickets.size();
+        return rootBytes + (3L * Long.BYTES + (ticketsWithTokens == 0 ? 0 : Integer.BYTES)) * tickets.size();
     }
 
     void write(Writer out) {
@@ -128,6 +140,18 @@ final class Pins {
 
     void read(Reader in) {
         for (int left = in.count(12); left > 0; left--) setRoot(in.string(), in.i64());
-        for (int left = in.count(24); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64()));
+        for (int left = in.count(24); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64(), NO_TOKEN));
+    }
+
+    /** In the order of the tickets. They end a checkpoint's head, and are left out if no ticket has one, as before disk version 7. */
+    void writeTokens(Writer out) {
+        if (ticketsWithTokens > 0) for (Ticket ticket : byEnd) out.i32(ticket.token());
+    }
+
+    void readTokens(Reader in) {
+        for (Ticket ticket : List.copyOf(byEnd)) {
+            remove(ticket);
+            add(new Ticket(ticket.number(), ticket.ref(), ticket.endMs(), in.i32()));
+        }
     }
 }

@@ -30,7 +30,9 @@ enum RecordKind implements Coded {
     /** {@code move:i64}: its destination has not saved a copy in time, and the object stays here. */
     CALL_OFF(12),
     /** {@code count:i32}: where the epoch's generations begin (H2). It is the first record of the epoch's first entry. */
-    EPOCH_START(13);
+    EPOCH_START(13),
+    /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. Since disk version 7. */
+    WRITE_WITH_TOKEN(14);
 
     /** Set in the first byte of every entry that was made since that version of the disk's format. */
     static final int SINCE_VERSION_5 = 0x80;

@@ -299,9 +299,17 @@ final class RequestHandler {
     private boolean propose(int program, ClientConnection client, Reader body) {
         if (client.writesWaiting == MessageType.MAX_WRITES_IN_FLIGHT) return false;
         if (loggedMap != routes.map()) logPeers(routes.map());
-        Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining(), priority(client.writesWaiting, body));
+        // As the directory tells tokens apart. The link is the one that this frame came on.
+        int token = client.link.token().hashCode();
+        boolean hasToken = token != Pins.NO_TOKEN;
+        Writer record = log.beginRecord(
+                hasToken ? RecordKind.WRITE_WITH_TOKEN : RecordKind.WRITE,
+                (hasToken ? 8 : 4) + body.remaining(),
+                priority(client.writesWaiting, body));
         if (record == null) return false;
-        record.i32(program).raw(body.array(), body.position(), body.remaining());
+        record.i32(program);
+        if (hasToken) record.i32(token);
+        record.raw(body.array(), body.position(), body.remaining());
         log.endRecord();
         client.writesWaiting++;
         return true;

@@ -178,7 +178,8 @@ public final class Shard implements StateMachine {
         RecordKind kind = RecordKind.read(entry);
         record.slice(entry, entry.i32());
         switch (kind) {
-            case WRITE -> applyWrite(record.i32(), record);
+            case WRITE -> applyWrite(record.i32(), Pins.NO_TOKEN, record);
+            case WRITE_WITH_TOKEN -> applyWrite(record.i32(), record.i32(), record);
             case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
             case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
             case CALL_OFF -> state.outgoing.callOff(record.i64(), state.entryVersion >= 6);
@@ -197,14 +198,16 @@ public final class Shard implements StateMachine {
 
     private void lookAhead(Reader records) {
         while (records.hasMore()) {
-            boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
+            RecordKind kind = RecordKind.read(records);
             record.slice(records, records.i32());
-            if (isWrite) state.prefetcher.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
+            if (kind == RecordKind.WRITE) state.prefetcher.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
+            else if (kind == RecordKind.WRITE_WITH_TOKEN)
+                state.prefetcher.add(record, 2 * Integer.BYTES + WriteMessage.HEAD_BYTES);
         }
         state.prefetcher.fetch();
     }
 
-    private void applyWrite(int program, Reader frame) {
+    private void applyWrite(int program, int token, Reader frame) {
         // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.
@@ -223,6 +226,7 @@ public final class Shard implements StateMachine {
         long heldBytes = session.replies.bytes();
         long cutsBefore = state.collector.remoteCuts();
         Writer reply = sessions.beginReply(number);
+        interpreter.beginWrite(token);
         int count = interpreter.run(
                 frame,
                 program,

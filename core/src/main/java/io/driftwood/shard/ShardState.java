@@ -126,6 +126,7 @@ final class ShardState implements RootProvider {
         outbox.write(out.next());
         home.write(out.next());
         sessions.last.write(out.next());
+        pins.writeTokens(out.next());
         return out;
     }
 
@@ -144,5 +145,6 @@ final class ShardState implements RootProvider {
         outbox.read(in);
         home.read(in);
         if (in.hasMore()) sessions.last.read(in); // Disk version 4 has none.
+        if (in.hasMore()) pins.readTokens(in);
     }
 }

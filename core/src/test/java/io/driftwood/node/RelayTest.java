@@ -6,9 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AnswerMessage;
 import io.driftwood.wire.message.JoinMessage;
@@ -102,6 +108,41 @@ class RelayTest {
                 List.of(), asHostile(new RelayMessage(1, 2, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));
         assertEquals(List.of(), asHostile(new Writer().u8(255)));
         assertEquals(2, cluster.status().programs().size());
+    }
+
+    /** Promise 15. */
+    @Test
+    void ticketsThatComeThroughARelayCountForTheirToken() {
+        ClusterStatus.Group shard = cluster.awaitSettled(3).shards().getFirst();
+        cluster.showToken("greedy");
+        Writer all = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0));
+        for (int number = 1; number <= Limit.TICKETS.max(); number++) issue(all, number);
+        Reader reply = cluster.call(
+                cluster.addressOf(shard.leader()), Role.PROGRAM, write(shard.id(), 1, all), MessageType.REPLY);
+        reply.i64();
+        assertEquals(Outcome.OK, Outcome.read(reply));
+
+        Writer one = issue(new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0)), -1);
+        Reader inner = Reader.of(write(shard.id(), 2, one).toArray());
+        Writer frame =
+                new RelayMessage(-hostile.program(), shard.leader(), hostile.key(), inner).frame(new Writer(), 0);
+        List<Reader> replies = cluster.send(cluster.addressOf(shard.leader() % 3 + 1), Role.PROGRAM, frame);
+        cluster.run(100 * MS);
+        reply = inside(replies, MessageType.REPLY);
+        reply.i64();
+        assertEquals(Outcome.BUSY, Outcome.read(reply));
+    }
+
+    private static Writer issue(Writer request, long number) {
+        return request.code(Op.ISSUE_TICKET).i64(Refs.name(0)).i64(number).i64(3_600_000);
+    }
+
+    private Writer write(int shard, long number, Writer request) {
+        Writer frame = new Writer()
+                .begin(MessageType.WRITE, shard)
+                .i32(hostile.program())
+                .i64(hostile.key());
+        return frame.i64(number).i64(number - 1).i64(number - 1).bytes(request.toArray());
     }
 
     @Test

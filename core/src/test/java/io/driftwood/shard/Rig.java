@@ -263,6 +263,12 @@ final class Rig implements AutoCloseable {
 
     static final class Wire implements Link {
         final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+        String token = "";
+
+        @Override
+        public String token() {
+            return token;
+        }
 
         @Override
         public Role role() {

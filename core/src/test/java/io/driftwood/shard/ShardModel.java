@@ -488,7 +488,7 @@ final class ShardModel {
     private Writer issueTicket(long ref, long number, long lifeMs) {
         existing(ref);
         require(lifeMs > 0 && lifeMs <= Limit.TICKET_LIFE_MS.max() && !state.tickets.containsKey(number));
-        state.tickets.put(number, new Pins.Ticket(number, ref, state.clockMs + lifeMs));
+        state.tickets.put(number, new Pins.Ticket(number, ref, state.clockMs + lifeMs, Pins.NO_TOKEN));
         return out;
     }
 

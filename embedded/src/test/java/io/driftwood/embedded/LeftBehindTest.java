@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Promise 15: once a sender has gone, others are served again. */
+/** Promise 15: once a sender has gone, others are served again. These share a token, and {@code TicketSharesTest} has those that do not. */
 @WithDriftwood
 class LeftBehindTest {
     @Test

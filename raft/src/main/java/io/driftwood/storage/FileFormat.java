@@ -11,10 +11,10 @@ import java.util.zip.CRC32C;
  * The checksum tells another version's file, which must be left alone, from a corrupt one, which is repaired.
  */
 final class FileFormat {
-    static final int VERSION = 6;
+    static final int VERSION = 7;
     static final int STAMP_BYTES = 12;
 
-    /** Versions 5 and 6 only added kinds of record, and each a flag on entries that go by its rules. */
+    /** Versions 5 and 6 only added kinds of record, and each a flag on entries that go by its rules. Version 7 added one, and the tickets' tokens. */
     private static final int OLDEST_READ_VERSION = 4;
 
     private static final int MAGIC = 0x44575244; // "DRWD"

@@ -44,9 +44,10 @@ final class Relay {
         if (!inner.hasMore()) throw new MalformedException("there is nothing to relay");
         if (envelopes.self() == 0) return;
         if (sender.role() != Link.Role.NODE) admit(sender, message);
-        // The coordinator counts programs by their tokens.
-        boolean isRenewal = inner.array()[inner.position()] == MessageType.RENEW.code();
-        var onward = new RelayedMessage(message.from(), envelopes.self(), isRenewal ? sender.token() : "", inner);
+        // The coordinator counts programs by their tokens, and a shard counts tickets.
+        byte type = inner.array()[inner.position()];
+        boolean isCounted = type == MessageType.RENEW.code() || type == MessageType.WRITE.code();
+        var onward = new RelayedMessage(message.from(), envelopes.self(), isCounted ? sender.token() : "", inner);
         frames++;
         if (message.to() < 0) {
             Neighbor program = programs.get(-message.to());

@@ -32,7 +32,9 @@ public enum Limit {
     ROOT_NAME_BYTES(256, "bytes in a root's name"),
     ROOTS(1 << 14, "named roots"),
     LISTED_ROOTS(1024, "roots listed by a call"),
+    /** For each token. The words are in recorded replies, so an old log must give the same. */
     TICKETS(1 << 14, "unredeemed tickets on a shard"),
+    TICKETS_OF_ALL(1 << 16, "unredeemed tickets of all tokens on a shard"),
     TICKET_LIFE_MS(86_400_000, "milliseconds in a ticket's life"),
     MIGRATIONS(1024, "migrations under way from a shard"),
     MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),

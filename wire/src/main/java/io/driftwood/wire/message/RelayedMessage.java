@@ -7,7 +7,7 @@ import io.driftwood.wire.Writer;
 /**
  * What a {@link RelayMessage} held, from the relay, which vouches for who sent it (N7).
  *
- * @param token the digest of the token that a program showed. It is left empty except in a renewal
+ * @param token the digest of the token that a program showed. It is left empty except in a renewal or a write
  * @param inner a view of the frame, not a copy
  */
 public record RelayedMessage(int from, int relay, String token, Reader inner) implements MessageBody {
