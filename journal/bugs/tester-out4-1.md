@@ -35,6 +35,7 @@ This now takes one of the cases above as well, since otherwise 2 goes back too.
 **Tests.** `ExpiredConsumersFuzzTest` expires consumers in mid-take while cycles run back to back, with successors that are early, late, or meet faults. It fails without the wait; if the cycle that is under way is not abandoned; if the coordinator always says yes;
 if the successor takes an answer that a later cycle has overtaken; and if the wait has no bound. `InheritedMessagesTest.andIfThereIsNoHandler...` was expected to fail, and now passes. `UnansweredTakesTest` has the client's part.
 The tests of a message that can't go back now make their successor late (`LateSuccessor`), or have the coordinator refuse it, and assert what they did.
+[On real processes](../../results/outside.md), `expire_in_mid_take` now loses nothing at its evictions. It still does at its cut, which lasts 3 s past the lease: the clients took about two more to hear of their expiries, and then had to join.
 
 `UnansweredTakesTest.butNoEarlierMessage...` fails without the fix of the order. `aCloseReportsWhatPointsToObjects...` asked for the wrong order, and now has its two messages the other way round; its old case is `unlessThereIsNoCaller...`.
 `InheritedMessagesTest.evenIfTheClientJoinsAgainLate` and `UnansweredTakesTest.aCallerThatComesLate...` are expected to fail.

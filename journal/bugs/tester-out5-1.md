@@ -12,7 +12,7 @@ that only it pointed to was freed. At an exit with a default handler of uncaught
 **Fix.** A close gives up on messages that may yet go back only if it can hand them whole to a caller. So with a caller it waits while any message in hand points to objects, and with none it waits for all, handler or not.
 What ends the wait is as before: the messages are back, or never can be, or every node has refused the client or is of another cluster.
 
-**Tests.** Two cases of `CloseInAnOutageTest` fail without it, and the third shows that a caller is still given a plain message after 30 s.
+**Tests.** Two cases of `CloseInAnOutageTest` fail without it, and the third shows that a caller is still given a plain message after 30 s. On real processes the tester's script now finds the message and its object.
 
 **Cost.** Availability: `close` can block for as long as the shard is out of reach, and so can the exit of a JVM that has a handler. It logs a warning after 30 s. An interrupt does not end it, since an interrupted consumer is the likeliest to have
 such a message. To kill the process then loses the messages, whose longs and bytes a caller or a handler used to be given. No format changes.
