@@ -53,6 +53,9 @@ public record DirectoryCopy(
             if (!log.isEmpty())
                 logs.put(group.id(), new LogEnd(log.lastTerm(), log.lastIndex(), log.configuration(), log.isWhole()));
         }
+        if (!logs.isEmpty() && !storage.hadHeadRecord())
+            throw new IllegalArgumentException(
+                    place + " is damaged: the record of where its log ends is missing" + remedy);
         SortedMap<Integer, LogPosition> witnessed = new TreeMap<>();
         CommitWitness.load(storage).forEach(commit -> witnessed.put(commit.group(), commit.position()));
         return new DirectoryCopy(place, owner, StartHistory.load(storage), logs, witnessed);

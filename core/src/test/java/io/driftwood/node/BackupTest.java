@@ -31,6 +31,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is taken for a backup, and how a restored cluster keeps apart from all that came after it. */
 class BackupTest {
@@ -176,6 +178,19 @@ class BackupTest {
         start(3);
         Disks all = stopAndCopy(3);
         assertTrue(all.of("n2").keySet().removeIf(name -> name.startsWith("log-") && !earlier.contains(name)));
+        assertRefused("n2 is damaged", all);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"record-end-.*", "record-head.*", "record-(end-|head).*"})
+    void soIsOneThatHasLostTheRecordsOfItsEndAsWell(String records) {
+        start(3);
+        stopAndCopy(3);
+        Set<String> earlier = Set.copyOf(cluster.files("n2").keySet());
+        start(3);
+        Disks all = stopAndCopy(3);
+        assertTrue(all.of("n2").keySet().removeIf(name -> name.startsWith("log-") && !earlier.contains(name)));
+        assertTrue(all.of("n2").keySet().removeIf(name -> name.matches(records)));
         assertRefused("n2 is damaged", all);
     }
 

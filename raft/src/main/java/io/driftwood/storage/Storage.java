@@ -31,6 +31,7 @@ public final class Storage {
     private final Loop loop;
     private final StorageSettings settings;
     private final boolean hasLostItsEnd;
+    private final boolean hadHeadRecord;
     private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
@@ -93,6 +94,7 @@ public final class Storage {
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         byte[] head = records.get(HEAD_RECORD);
+        hadHeadRecord = head != null;
         long noted = head == null ? 0 : Reader.of(head).i64();
         hasLostItsEnd = noted > Segment.sequenceOf(found.end())
                 || !end.vouchesFor(found.end(), head != null && head.length > Long.BYTES);
@@ -139,6 +141,14 @@ public final class Storage {
      */
     public boolean hasLostItsEnd() {
         return hasLostItsEnd;
+    }
+
+    /**
+     * S12. Without this record, which follows a disk's very first batch, a log that has lost its end can pass for one of a release
+     * that kept no {@link EndRecord}.
+     */
+    public boolean hadHeadRecord() {
+        return hadHeadRecord;
     }
 
     /**
