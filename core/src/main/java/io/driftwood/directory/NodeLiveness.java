@@ -238,6 +238,15 @@ public final class NodeLiveness implements NodeObservations {
         return 0;
     }
 
+    @Override
+    public boolean isLeaderless(ShardEntry shard) {
+        List<MemberReport> heard = members(shard.id()).stream()
+                .filter(member -> isHeard(member.node()))
+                .toList();
+        return !heard.isEmpty()
+                && heard.stream().allMatch(member -> member.status().leader() == 0);
+    }
+
     /** Whether its leader says that it has just the members that the map names, all caught up. */
     public boolean isSettled(ShardEntry group) {
         MemberReport leader = leader(group);

@@ -19,6 +19,11 @@ public interface NodeObservations {
     /** The nodes that vote in the group, by the account of a leader that is up. None if there is no such leader. */
     int[] voters(ShardEntry group);
 
+    /** Whether some of its members are heard, and they follow nobody. Then it is not growing, even out of the coordinator's hearing. */
+    default boolean isLeaderless(ShardEntry shard) {
+        return false;
+    }
+
     /** What the shard's objects take on one member. */
     long bytes(int shard);
 

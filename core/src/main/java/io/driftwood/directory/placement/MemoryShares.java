@@ -1,5 +1,6 @@
 package io.driftwood.directory.placement;
 
+import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import io.driftwood.wire.Fullness;
@@ -94,7 +95,7 @@ final class MemoryShares {
         long[] wishes = new long[limits.length];
         for (GroupModel shard : model.shards) {
             // Its size is not known, as when the coordinator is new, and it may be using all that it was given.
-            isFinal[shard.index] = isForNow && shard.isUnheard();
+            isFinal[shard.index] = isForNow && shard.isUnheard() && !mustShare(shard);
             wishes[shard.index] = headroom(shard);
             limits[shard.index] =
                     isFinal[shard.index] ? shard.limitBytes : Math.min(capBytes, shard.bytes + wishes[shard.index]);
@@ -118,6 +119,19 @@ final class MemoryShares {
                 if (!isFinal[shard.index]) limits[shard.index] = Math.min(limits[shard.index], affordable);
             }
         }
+    }
+
+    /**
+     * A repair or a forced recovery can put a member on a node whose memory has all been given to shards that are down. Unless those
+     * give some back, its shard has no room until they return.
+     */
+    private static boolean mustShare(GroupModel shard) {
+        return shard.leaderless && shard.members.stream().anyMatch(MemoryShares::hasPromisedTooMuch);
+    }
+
+    private static boolean hasPromisedTooMuch(NodeModel node) {
+        return node.liveness == Liveness.UP
+                && node.held().stream().mapToLong(shard -> shard.limitBytes).sum() > node.memoryBytes();
     }
 
     /** A small shard counts as half of an equal share, or a large neighbour would leave it no room to begin to grow. */

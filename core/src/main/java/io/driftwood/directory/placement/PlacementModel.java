@@ -158,6 +158,9 @@ final class PlacementModel {
         /** M5. The most that it can come to hold unless its limit is raised, whatever it has gained since it was last heard. */
         long reachBytes;
 
+        /** See {@link NodeObservations#isLeaderless}. */
+        boolean leaderless;
+
         long[] founders = {};
 
         private GroupModel(int id) {
@@ -270,6 +273,7 @@ final class PlacementModel {
         GroupModel group = new GroupModel(entry.id());
         group.voters = seen.voters(entry);
         group.open = entry.open();
+        group.leaderless = group.isUnheard() && seen.isLeaderless(entry);
         group.epoch = entry.epoch();
         group.bytes = seen.bytes(entry.id());
         group.requestsPerSecond = seen.requestsPerSecond(entry.id());
