@@ -177,6 +177,24 @@ class DamagedMapTest {
     }
 
     @Test
+    void anIndexThatLostAnEntryIsNotBlamedOnItsFunctionAlone() {
+        Program program = new Program();
+        var map = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        map.put(program.scope, 1L, new Value(1));
+        View before = program.root();
+        map.remove(program.scope, 1L);
+        program.takeBack(before);
+        program.raw.setLong(before.ref(), 0, before.getLong(0));
+        var damage = assertThrows(DamagedException.class, () -> map.put(program.scope, 1L, new Value(2)));
+        assertFalse(damage.mayHaveTakenEffect());
+
+        map.dropIndex("tens");
+        var mended = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        assertEquals(1, mended.find(program.scope, BY_TENS, 0L).count());
+        mended.put(program.scope, 1L, new Value(2));
+    }
+
+    @Test
     void aChangeDuringASearchIsNotTakenForDamage() {
         Program program = new Program();
         TypedScope scope = program.scope;

@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.DamagedException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
@@ -289,9 +290,13 @@ final class Indexes<V> implements AutoCloseable {
     private void apply(TypedTransaction tx, List<Edit> edits) {
         if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload(tx);
         for (Edit edit : edits) {
-            if (!Objects.equals(edit.found.join().value(), edit.expected))
-                throw new DeclarationException("the index " + edit.index + " does not have the keys that its function"
-                        + " gives. If that has been changed, drop the index, and use another name");
+            if (Objects.equals(edit.found.join().value(), edit.expected)) continue;
+            String what = "the index " + edit.index + " does not have the keys that its function gives. ";
+            if (schema.heap().hasHadLoss())
+                throw new DamagedException(
+                        what + "A forced recovery may have lost writes to it or its map: drop the index, and"
+                                + " open the map again to build it anew. If the function has been changed, use another name");
+            throw new DeclarationException(what + "If that has been changed, drop the index, and use another name");
         }
         for (Edit edit : edits) edit.changes.put(edit.key, edit.value);
     }
