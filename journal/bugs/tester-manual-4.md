@@ -11,7 +11,7 @@ nodes those had every copy of the roots' shard, so every named root was lost.
 
 **Fix.** The manual now says to stop those nodes, force that shard alone, start them on their own directories, and give the copies up.
 
-**Tests.** `LeftOutCopiesTest.oneCommandGoesBackToThemAndTheForcedPastIsKeptInTurn` has those steps. No test reads the manual, so the tester's script
-was run again with the new steps.
+**Tests.** `LeftOutCopiesTest.oneCommandGoesBackToThemAndTheForcedPastIsKeptInTurn` has those steps. `TwoPastsByTheManualTest` reads the steps from the manual and
+takes them, and fails on the old text. The tester's script was run again with the new steps.
 
 **Cost.** None.
