@@ -40,6 +40,8 @@ public final class Heap {
     /** Lets a sweep weigh its garbage without looking at each small object. */
     private final Bitmap large = new Bitmap();
 
+    private final UsedTypes usedTypes = new UsedTypes();
+
     private int epoch;
     private int epochStart;
     private long allocated;
@@ -285,7 +287,9 @@ public final class Heap {
         beforeChange(slot);
         layoutVersion++;
         long place = entry >>> Slots.PLACE_SHIFT;
-        int cellBytes = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK ? 0 : Pages.cellBytes(size);
+        int type = ObjectLayout.type(Bytes.i64(image, at));
+        usedTypes.note(type);
+        int cellBytes = type == ObjectLayout.BLANK ? 0 : Pages.cellBytes(size);
         if (cellBytes != pages.cellBytesAt(place)) {
             pages.free(place);
             place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
@@ -334,6 +338,10 @@ public final class Heap {
     /** The listener is told of each slot that is about to change in any way, and must not touch the heap. */
     public void listenForChanges(@Nullable IntConsumer listener) {
         changeListener = listener;
+    }
+
+    public UsedTypes usedTypes() {
+        return usedTypes;
     }
 
     public int epoch() {
@@ -472,7 +480,11 @@ public final class Heap {
         long entry = in.i32() & Slots.REPLICATED;
         if (slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
         slots.restore(slot, entry);
-        if ((entry & Slots.LIVE) != 0) replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
+        if ((entry & Slots.LIVE) == 0) return;
+        replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
+        // A message's own type is in its cell.
+        if (type(slot) == ObjectLayout.CELL && ObjectLayout.longs(header(slot)) > 0)
+            usedTypes.note((int) getLong(slot, 0));
     }
 
     /** One past the highest slot ever used. */

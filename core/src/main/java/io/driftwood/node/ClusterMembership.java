@@ -179,6 +179,8 @@ final class ClusterMembership {
 
     private void onHeartbeatAck(long term, int coordinator) {
         heartbeats.acknowledged(term, coordinator);
+        // F6. What it knows of the shards here has been passed on by now.
+        if (groups != null) groups.replication.awaitWitnesses(_ -> false);
         refusal = null;
     }
 

@@ -28,6 +28,7 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -70,6 +71,7 @@ final class HostedGroups {
         // Shards are listed again from their reports, and programs that only lost entries had are told that they have
         // expired.
         replication.markAsReplaceable(Refs.DIRECTORY);
+        replication.awaitWitnesses(group -> group != Refs.DIRECTORY); // Until the coordinator answers.
         NodeEntry listed = self.map().nodeAt(settings.address());
         if (listed != null && listed.memoryLimitBytes() > settings.memoryLimitBytes()) {
             LOG.info("This node has less memory than before, so it loads only the members that fit");
@@ -152,6 +154,15 @@ final class HostedGroups {
         for (int i = 0; i < group.founders().length; i++)
             founders.add(new Identity(group.nodes()[i], group.founders()[i]));
         return GroupPlacement.of(group.nodes(), group.epoch(), founders);
+    }
+
+    /** H7. Of every copy here, whether or not its shard has a leader. */
+    BitSet usedTypes() {
+        BitSet all = new BitSet();
+        for (StateMachine machine : replication.machines()) {
+            if (machine instanceof Shard shard) shard.usedTypes().addTo(all);
+        }
+        return all;
     }
 
     List<NodeReport.MemberReport> report() {

@@ -249,6 +249,7 @@ public final class ServerNode implements Actor {
                 || (request.command() == AdminCommand.RECOVER
                         && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
         if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
+        else if (request.command() == AdminCommand.USED_TYPES) answerUsedTypes(request);
         else if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))
             request.answer(localStatus()::write);
@@ -273,6 +274,12 @@ public final class ServerNode implements Actor {
         } catch (IllegalArgumentException e) {
             request.refuse(String.valueOf(e.getMessage()));
         }
+    }
+
+    private void answerUsedTypes(AdminRequest request) {
+        HostedGroups groups = membership.groups();
+        byte[] bits = groups == null ? new byte[0] : groups.usedTypes().toByteArray();
+        request.answer(out -> out.raw(bits, 0, bits.length));
     }
 
     private static void showObject(AdminRequest request, Shard shard, long[] refs) {

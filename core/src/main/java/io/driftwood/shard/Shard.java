@@ -6,6 +6,7 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.UsedTypes;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.raft.Group;
@@ -307,6 +308,11 @@ public final class Shard implements StateMachine {
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
+    }
+
+    /** So may this. */
+    public UsedTypes usedTypes() {
+        return state.heap.usedTypes();
     }
 
     public boolean contains(long ref) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** F6. Nodes are started on snapshots of their volumes, which nothing on those tells from the originals. */
@@ -124,6 +125,37 @@ class SnapshotsTest {
                 1,
                 requireNonNull(cluster.node(members.getFirst()).member(shard.id()))
                         .epoch());
+    }
+
+    /** The directory is up, or is starting too. It may take a second to answer. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1000", "true, 0", "true, 1000"})
+    void aShardThatHasGoneBackWaitsToHearFromTheDirectory(boolean isPowerCut, int silentMs) {
+        write();
+        List<String> restarted = isPowerCut ? NODES : members;
+        restarted.forEach(cluster::kill);
+        putBack(members, snapshots);
+        restarted.forEach(cluster::start);
+        if (silentMs > 0) directory.forEach(node -> cluster.pause(node, silentMs * MS));
+        for (int ms = 0; ms < 4000; ms++) {
+            cluster.run(MS);
+            for (String node : members) {
+                MemberStatus member = cluster.node(node).member(shard.id());
+                assertTrue(member == null || member.leader() == 0, () -> "" + member);
+            }
+        }
+        assertStopped(shard.id(), members);
+    }
+
+    /** R7. */
+    @Test
+    void aShardThatHasOnlyRestartedGoesOnWithoutTheDirectory() {
+        directory.forEach(cluster::kill);
+        members.forEach(cluster::kill);
+        members.forEach(cluster::start);
+        cluster.run(3000 * MS);
+        for (String node : members)
+            assertTrue(requireNonNull(cluster.node(node).member(shard.id())).leader() != 0);
     }
 
     @Test

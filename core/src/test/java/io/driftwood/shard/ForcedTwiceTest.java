@@ -6,13 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +55,16 @@ class ForcedTwiceTest implements ShardObserver {
         }
     }
 
+    /** The two draw the same start. */
+    @Test
+    @KnownBug("tester-tools-16")
+    void whateverTheyDraw() {
+        first.context.loop().random().nextLong();
+        force(first);
+        force(second);
+        assertNotEquals(first.allocate(), second.allocate());
+    }
+
     /** The destination would answer the second with its copy of the first's object, which the reference would then lead to. */
     @Test
     void noMoveOfOnePastHasTheNumberOfAMoveOfTheOther() {
@@ -89,6 +102,31 @@ class ForcedTwiceTest implements ShardObserver {
         assertTrue(member.contains(ref));
         assertEquals(first.leader.digest(), member.digest());
         member.close();
+    }
+
+    /** H7. A message has a type of the runtime's while it waits. */
+    @Test
+    void aMemberThatLoadsACheckpointKnowsWhichTypesAreInUse() {
+        long channel = first.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();
+        first.results(allocation(3));
+        first.results(allocation(700).code(Op.SEND).i64(channel).i64(Refs.name(0)));
+        Shard member = first.newMember();
+        StateMachine.Checkpoint checkpoint = first.follower.beginCheckpoint();
+        for (boolean hasMore = true; hasMore; ) {
+            Writer chunk = new Writer();
+            hasMore = checkpoint.writeChunk(chunk, 64 << 10);
+            member.restore(Reader.of(chunk.toArray()));
+        }
+        BitSet used = new BitSet();
+        member.usedTypes().addTo(used);
+        assertEquals("{3, 700}", used.toString());
+        member.close();
+    }
+
+    private static Writer allocation(int line) {
+        return new Writer()
+                .code(Op.ALLOCATE)
+                .i64(ObjectLayout.header(ObjectLayout.FIRST_DECLARED_TYPE + line, 0, 0, 0));
     }
 
     private static void force(Rig rig) {

@@ -17,6 +17,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
@@ -485,6 +486,55 @@ class AfterALossTest {
         assertThrows(RefusedException.class, () -> Schema.declare(later, Refund.class));
         sayAllStarted(later);
         Schema.declare(later, Refund.class);
+    }
+
+    /** They stand for the objects of another past, which the same registry was forced into. They take every place that a skip can end at. */
+    @Test
+    void noTypeGetsTheNumberOfAnObjectThatIsLeft() {
+        int first = numberOf(Schema.declare(running, Booking.class), new Booking(0, 0));
+        Scope scope = running.scope();
+        Place healthy = Place.onShard(healthyShard());
+        Set<Integer> taken = IntStream.range(first + 500, first + 800).boxed().collect(toCollection(TreeSet::new));
+        for (int type : taken)
+            scope.setRoot("type-" + type, scope.allocate(healthy, Draft.of(type).longs(111, 111)));
+        lose(() -> {});
+
+        Driftwood later = cluster.connect();
+        assertEquals(first + 800, numberOf(Schema.declare(later, Refund.class), new Refund(0, 0)));
+
+        // So may one that turns up later, on a node that was down.
+        later.scope().allocate(healthy, Draft.of(first + 802).longs(111));
+        Schema schema = Schema.declare(later, Parcel.class, Load.class);
+        assertTrue(numberOf(schema, new Parcel(0)) != first + 802);
+        assertTrue(numberOf(schema, new Load(List.of())) != first + 802);
+    }
+
+    /** It may have come from another past of the same epoch, in which its numbers meant other things. */
+    @Test
+    void aProgramThatJoinsAgainAfterARecoveryReadsTheTypesAgain() {
+        lose(() -> {});
+        forceAll();
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Booking.class);
+        Ref before = later.scope().getRoot(Roots.TYPES);
+        Schema earlier = Schema.declare(running, Refund.class);
+        Scope scope = later.scope();
+        assertTrue(scope.compareAndSetTypes(scope.getRoot(Roots.TYPES), requireNonNull(before)));
+        int parcel = numberOf(Schema.declare(later, Parcel.class), new Parcel(0));
+
+        int rejoins = running.rejoins();
+        try (Operator operator = Operator.connect(cluster.options())) {
+            operator.ask(AdminCommand.EVICT, "" + running.programId());
+        }
+        await(() -> running.rejoins() != rejoins);
+        assertTrue(numberOf(earlier, new Refund(0, 0)) != parcel);
+    }
+
+    private static int numberOf(Schema schema, Record value) {
+        try (Scope scope = schema.heap().scope()) {
+            return scope.read(scope.allocate(Place.onShard(schema.heap().rootShard()), schema.encode(value)))
+                    .type();
+        }
     }
 
     private void sayAllStarted(Driftwood listener) {

@@ -338,8 +338,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             isVouchedFor = false;
             return;
         }
-        FullRestartRecovery spell =
-                recovery != null ? recovery : new FullRestartRecovery(this, log, shared.sender(), context.clock());
+        FullRestartRecovery spell = recovery != null ? recovery : shared.newRecovery(this);
         recovery = spell;
         Configuration agreed = spell.won();
         if (agreed != null) {

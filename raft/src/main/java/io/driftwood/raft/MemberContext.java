@@ -5,6 +5,7 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.recovery.FullRestartRecovery;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,15 @@ final class MemberContext {
 
     MemberSender sender() {
         return sender;
+    }
+
+    FullRestartRecovery newRecovery(FullRestartRecovery.Seeker member) {
+        return new FullRestartRecovery(
+                member,
+                log,
+                sender,
+                context.clock(),
+                () -> context.awaitsWitness().test(group));
     }
 
     Identity identity() {

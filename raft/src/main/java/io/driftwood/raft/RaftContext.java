@@ -11,6 +11,7 @@ import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Writer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
  * @param catchUp the rate of what is sent to members that are far behind
  * @param chunk a buffer for one chunk of a checkpoint
  * @param marksFoundings see {@link Replication#markFoundings}
+ * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
 record RaftContext(
         Identity process,
@@ -33,7 +35,8 @@ record RaftContext(
         Throttle catchUp,
         CheckpointPace checkpoints,
         Writer chunk,
-        BooleanSupplier marksFoundings) {
+        BooleanSupplier marksFoundings,
+        IntPredicate awaitsWitness) {
     int node() {
         return process.node();
     }

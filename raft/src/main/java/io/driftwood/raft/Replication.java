@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class Replication {
     private long reviewedNs;
     private boolean avoidsLeading;
     private boolean marksFoundings;
+    private IntPredicate awaitsWitness = _ -> false;
 
     /**
      * Brings back a recovering member for each group in the storage.
@@ -87,7 +89,8 @@ public final class Replication {
                 new Throttle(clock, settings.copyBytesPerSecond()),
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer(),
-                () -> marksFoundings);
+                () -> marksFoundings,
+                group -> awaitsWitness.test(group));
         newMachine = machines;
         storage.noteStart(self.incarnation());
         for (GroupLog stored : storage.groups()) add(stored.id());
@@ -211,6 +214,11 @@ public final class Replication {
         if (member == null || member.isRemoved()) return;
         context.clock().look();
         member.witnessed(position, node);
+    }
+
+    /** F6. A full-restart recovery of these groups waits a little, in case this node is about to hear what they have {@link #witnessed committed}. */
+    public void awaitWitnesses(IntPredicate groups) {
+        awaitsWitness = groups;
     }
 
     /** Whether a new group that is first led here begins its lineage at once, in case another past has founded it too. */

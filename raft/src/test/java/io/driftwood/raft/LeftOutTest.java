@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Lineage;
+import io.driftwood.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,6 +76,24 @@ class LeftOutTest {
         cluster.cuts.clear();
         cluster.run(5000);
         assertTrue(status(cluster, 2).problem().contains("has left out"), () -> "" + status(cluster, 2));
+    }
+
+    /** It had fallen behind before the recovery, so it has nothing that the group lacks. */
+    @Test
+    @KnownBug("tester-tools-14")
+    void oneThatWasOnlyBehindNeedsNoOperator() {
+        Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
+        cluster.run(500);
+        cluster.isolate(1);
+        cluster.run(1500);
+        cluster.forceOn(List.of(2, 3, 4));
+        cluster.settle();
+        Configuration now = cluster.node(2).member().committed().configuration();
+        cluster.node(1)
+                .member()
+                .overtaken()
+                .compareWith(new Configuration(1, now.voters(), List.of(), now.loss(), now.lineage(), List.of()));
+        assertFalse(status(cluster, 1).isLeftOut(), () -> "" + status(cluster, 1));
     }
 
     /** Returns the last entry that the two have confirmed. */

@@ -55,9 +55,9 @@ final class Redeclaring {
     }
 
     private boolean isInDoubt(Known now) {
-        // F7: the restart may have been on snapshots.
+        // F7: the restart may have been on snapshots. And an epoch may have been forced twice, in two pasts.
         return now.rejoins != heap.rejoins()
-                && (now.epoch != heap.rootEpoch() || now.restartMark != heap.restartMark());
+                && (now.epoch > 0 || heap.rootEpoch() > 0 || now.restartMark != heap.restartMark());
     }
 
     TypeNumbers current() {

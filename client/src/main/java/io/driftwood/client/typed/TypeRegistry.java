@@ -17,6 +17,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +36,7 @@ final class TypeRegistry {
     static final String ROOT = Roots.TYPES;
 
     /** The few numbers below this, from 0xF000, are the collections' and the registry's own. */
-    static final int FIRST_NUMBER = ObjectLayout.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
+    static final int FIRST_NUMBER = ObjectLayout.FIRST_DECLARED_TYPE;
 
     private static final int TYPE = FIRST_NUMBER - 1;
 
@@ -204,15 +205,35 @@ final class TypeRegistry {
      */
     static List<Entry> declare(
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
-        return change(heap, (entries, epoch) -> {
-            List<Entry> before = List.copyOf(entries);
+        ObjIntConsumer<List<Entry>> declare = (entries, epoch) -> {
             TypeLines lines = new TypeLines(entries, heap.hasHadLoss() ? epoch : 0, recoveries == epoch ? epoch : 0);
             for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
             for (Class<?> type : enums)
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
             lines.checkNewNames();
-            if (epoch > 0 && !entries.equals(before)) checkHasOnePast(heap, epoch);
+        };
+        return change(heap, (entries, epoch) -> {
+            List<Entry> before = List.copyOf(entries);
+            declare.accept(entries, epoch);
+            if (epoch == 0 || entries.equals(before)) return;
+            checkHasOnePast(heap, epoch);
+            if (entries.size() == before.size()) return;
+            int count = entries.size() - before.size();
+            int first = firstUnused(TypesInUse.askNodes(heap), before.size(), count);
+            // Declaring again, and not only moving the new lines, since those before a skipped one are held to more.
+            entries.clear();
+            entries.addAll(before);
+            entries.addAll(Collections.nCopies(first - before.size(), Entry.SKIPPED));
+            declare.accept(entries, epoch);
         });
+    }
+
+    /** H7. Where so many lines can begin, and none have the number of an object that a lost line described. */
+    static int firstUnused(BitSet used, int from, int count) {
+        int first = from;
+        for (int next = used.nextSetBit(first); next >= 0 && next < first + count; next = used.nextSetBit(first))
+            first = next + 1;
+        return first;
     }
 
     /** Nodes that the directory has not heard from may have forced the roots' shard too, and would give out the same numbers. */

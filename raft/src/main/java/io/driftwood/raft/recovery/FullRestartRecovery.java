@@ -14,6 +14,7 @@ import io.driftwood.raft.pacing.TurnClock;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class FullRestartRecovery {
     private static final int QUICK_TICKS = 64;
 
     private static final int SLOW_TICKS = 6;
+
+    /** F6. The witness may be down, and the group must go on without it (R7). */
+    private static final long MAX_WITNESS_WAIT_NS = 2_000_000_000L;
 
     /** The nodes of which a problem says that they have no whole copy. */
     public static List<Integer> nodesWithNoWholeCopy(String problem) {
@@ -80,6 +84,7 @@ public final class FullRestartRecovery {
     private final Seeker member;
     private final MemberSender sender;
     private final TurnClock clock;
+    private final BooleanSupplier awaitsWitness;
     private final int self;
     private final RaftLog log;
     private final long startedNs;
@@ -88,6 +93,7 @@ public final class FullRestartRecovery {
     private final TreeMap<Integer, Long> queriedByNs = new TreeMap<>();
     private @Nullable RecoveryDecision decision;
     private @Nullable Candidacy candidacy;
+    private @Nullable Long witnessDueNs;
     private int ticks;
     private int candidacies;
 
@@ -95,7 +101,9 @@ public final class FullRestartRecovery {
     private record Candidacy(
             long term, Configuration configuration, TreeMap<Integer, Identity> unanswered, long endsNs) {}
 
-    public FullRestartRecovery(Seeker member, RaftLog log, MemberSender sender, TurnClock clock) {
+    public FullRestartRecovery(
+            Seeker member, RaftLog log, MemberSender sender, TurnClock clock, BooleanSupplier awaitsWitness) {
+        this.awaitsWitness = awaitsWitness;
         this.member = member;
         this.log = log;
         this.sender = sender;
@@ -241,6 +249,7 @@ public final class FullRestartRecovery {
             if (!report.isRecovering()) return;
             if (report.node() != self) others.put(report.node(), report.from());
         }
+        if (waitsForWitness()) return;
         int epoch = member.fenceEpoch();
         Configuration next =
                 found.configuration(reports, epoch, member.overtaken().hasMetOtherPast());
@@ -249,6 +258,12 @@ public final class FullRestartRecovery {
         candidacy = new Candidacy(Terms.of(epoch, count + 1), next, others, endsNs);
         log.raiseTerm(candidacy.term);
         ask(candidacy);
+    }
+
+    /** F6. The disks may all be snapshots. The wait begins when all members are there: the witness may have started with the last. */
+    private boolean waitsForWitness() {
+        if (witnessDueNs == null) witnessDueNs = clock.nowNs() + MAX_WITNESS_WAIT_NS;
+        return awaitsWitness.getAsBoolean() && clock.nowNs() - witnessDueNs < 0;
     }
 
     private void ask(Candidacy asking) {
