@@ -190,9 +190,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |
 | [tester-tools-12](tester-tools-12.md) | `recover --gone` gave up a left-out copy, and said that nothing could be lost | fixed |
 | [tester-tools-13](tester-tools-13.md) | `drain` said that a node with a left-out copy held nothing | fixed |
-| [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
+| [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | **open** |
 | [tester-tools-15](tester-tools-15.md) | two directories used up every program id between them | fixed |
-| [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | fixed |
+| [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | **open** |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |
@@ -214,6 +214,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 |---|---|---|
 | [bench-farewell](bench-farewell.md) | a planner of the benchmark could fail as it left | fixed |
 | [busy-loop-window](busy-loop-window.md) | a program took its own long turns for a slow disk | fixed |
+| [missing-head-record](missing-head-record.md) | `restore --allow-killed` took a log that was cut short, if its records were gone too | fixed |
+| [no-room-in-an-outage](no-room-in-an-outage.md) | a shard with a leader refused every new object while other shards were down | fixed |
+| [lost-index-entry](lost-index-entry.md) | after a loss, a write blamed an index's function for an entry that the recovery had lost | fixed |
+| [hasty-recovery](hasty-recovery.md) | a shard that had gone back to snapshots served for a moment, though the directory was up | fixed |
 | [closed-end-record](closed-end-record.md) | a node that could open no file stopped writing to those that it had open | fixed |
 | [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |

@@ -12,6 +12,7 @@ and the other forms did not.
 
 **Fix.** Every command asks again after that refusal, for up to 10 s. The refusal has done nothing.
 
-**Tests.** `NewCoordinatorTest`. `ReadErrorsTest` is unchanged, and meets the race only now and then.
+**Tests.** `NewCoordinatorTest`, which fails if the question is not repeated. That was checked independently. It does not show that the commands use it.
+`ReadErrorsTest` is unchanged, and meets the race only now and then.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ So did a directory that had gone back, beside a node from later.
 and its answer, and is saved at most once a second. A member that hears of it in time reports it, so no recovery goes on without it. One that has gone on already stops, with `TWO PASTS`.
 The latest disks, or `recover --force`, end either. A node takes nothing from one of another past, so to take that away is enough.
 
-No recovery waits for a witness, since a shard must be able to restart while the directory is down. [What is left](whole-cluster-snapshot.md) follows from that.
+No recovery waits for a witness for [more than 2 s](hasty-recovery.md), since a shard must be able to restart while the directory is down. [What is left](whole-cluster-snapshot.md) follows from that.
 
 **Tests.** `SnapshotsTest`, and the planted bug `no-witness`.
 

@@ -1,6 +1,6 @@
 # tester-tools-14: status said that a recovery under disk version 4 had left out entries, which it could not know
 
-**Status.** Fixed, as far as the disk allows: the false statement is gone, and the wait for an operator stays.
+**Status.** Open. The false statement is gone, and the wait for an operator stays.
 
 **Found by** a tester, on real processes.
 
@@ -12,6 +12,9 @@ recovery had left out its entries, which was false, and no cycle ran until they 
 **Fix.** Status says that it can't tell, and the manual says how an operator can. The copy is still kept: one that the recovery did leave out looks
 the same once the leader has trimmed its log, and to delete that loses confirmed writes.
 
-**Tests.** `LeftOutTest.aCopyThatCannotBeComparedIsKeptAndSaysSo` fails without the fix.
+Version 4 did leave a sentence for the operator, with the entry and term that its latest recovery went on from. It does not say of which epoch or past, and the next recovery replaces it.
+To delete a copy on a guess at those could lose confirmed writes, while to wait loses nothing. So it is not used.
+
+**Tests.** `LeftOutTest.aCopyThatCannotBeComparedIsKeptAndSaysSo` fails without the fix, which was checked independently. `oneThatWasOnlyBehindNeedsNoOperator` is expected to fail.
 
 **Cost.** None. Cycles still wait for the operator in this case.

@@ -1,6 +1,6 @@
 # tester-tools-16: a shard that was forced twice into the same epoch gave one reference to two objects
 
-**Status.** Fixed, but for a chance of about 1 in 500,000 each time that it is so forced.
+**Status.** Open, but only as a chance of about 1 in 500,000 each time that it is so forced.
 
 **Found by** a tester, on real processes.
 
@@ -17,9 +17,14 @@ No slot's generation ever falls, so H1 and H6 hold as they did.
 That it ever does is more likely where slots are used again: about (m + n) in 524,288, if its slot's count rose by m in the one past and by n in the other, and H6 can raise a count by more than one.
 All slots have the same start, so it is one draw and not one for each. Two sides that hear nothing of each other could be sure only by sharing out a reference's 20 bits beforehand, and there are more possible sides than that allows.
 
+**Why nothing closes it.** The forced shard picks its start from what it knows: its members, its log, a clock. That can be more things than there are starts, so two of them give the same one, and
+nothing keeps those two from being the two pasts, since a clock may say anything and new nodes get the same ids in both. Only the stale references themselves could tell, as objects do
+[for types](forced-twice-types.md). But a type can wait to be declared, and this is every allocation. The shard would refuse them all until every other shard had been scanned for
+references to it, and so for as long as any was down, which is when shards are forced. That breaks promise 6. This was argued, and not built.
+
 **Eviction.** The second order evicts nobody if its logs show no loss, and that stays. Its directory does not know the programs of the other, so it could not name them. One that has seen the other past is expired by the shard itself (F7).
 
-**Tests.** Two cases of `ForcedTwiceTest` fail without the fix. On real processes the field now reports "freed". An earlier run gave two different references, and then never got to that read: another cluster had taken the port of a stopped node.
+**Tests.** Two cases of `ForcedTwiceTest` fail without the fix, and `whateverTheyDraw` is expected to fail. On real processes the field now reports "freed". An earlier run gave two different references, and then never got to that read: another cluster had taken the port of a stopped node.
 
 **Cost.** A record in a shard's log and four bytes in its checkpoint, within disk version 6. After a forced recovery a slot may be retired after 524,288 objects, and not a million.
 If a shard serves on in an epoch that it was forced into twice, and drew the lower start, the shards that heard from its other past refuse its migrations, as if they were full, until it is forced again. The objects stay where they are.

@@ -1,7 +1,7 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
 **Status.** Open. Gaps 1, 3, 4 and 6 below can't be closed without breaking another promise, nor can 2 while the directory is down. That was checked independently.
-Gap 5, and 2 while the directory is up, are trade-offs.
+Gap 2 [has been closed](hasty-recovery.md) for a shard while the directory is up. Closing gap 5 was tried, and broke other promises.
 
 **Found by** review.
 
@@ -36,8 +36,8 @@ word won't do to stop it: a program may lie, and could then stop any cluster.
 - First: a shard's three nodes lose power and start again, while the directory is down or slow.
 - Second: the same, but they start on snapshots, which the directory could tell.
 
-The three see the same until the directory speaks. In the first they must serve without it (R7, and promise 6: calls to other shards go on). A bounded wait would only move the
-line, and would slow every such restart. With the directory up, the gap is one heartbeat.
+The three see the same until the directory speaks. In the first they must serve without it (R7, and promise 6: calls to other shards go on). So they [wait 2 s](hasty-recovery.md) for it,
+and no longer. The directory itself, if its members have gone back and other nodes have not, may serve until the next heartbeat.
 
 `SnapshotsTest.aShardThatHasGoneBackDoesNotServeWhileTheDirectoryIsDown`.
 
@@ -68,6 +68,17 @@ S and the program see the same until G speaks. In the first, calls to S must go 
 To tell which, the group must remember the recovery that its log had at that index, and any index may be asked about. So its memory would have to grow with every full restart, and
 every configuration repeats it. Nodes that kept crashing would make that too large for an entry, and the group could never recover. So there is a bound, and beyond it the two look the same.
 The first must catch up by itself, or keep its lease. The bound is a choice, and was three.
+
+**The attempt.** A full lineage was made to take any index that it has forgotten for one of another past. That closes the gap, and breaks promises with no snapshot at all:
+
+| after 101 power cuts | before | with the change | promise |
+|---|---|---|---|
+| a disk of an undone time comes back | it is overwritten | the group stops, and keeps it | |
+| one disk that is only old comes back (`LineageTest.oneThatIsOnlyOldCatchesUp`) | it catches up | all three members stop with `TWO PASTS`, until an operator comes | an old disk catches up by itself, and programs see nothing |
+| a program that was cut off meanwhile comes back, within its lease | it goes on | it is expired, and loses all that it holds | a program expires only when its lease has run out |
+
+Those two are among the faults that are allowed, and the gap is not. So the change stays out. No summary of a fixed size does better: each restart draws a mark, any of which may be the
+first after the snapshots, so to tell them all takes room for them all. A filter of the forgotten marks would only move the bound.
 
 `LineageTest.howeverManyPowerCutsFollow`.
 
