@@ -53,6 +53,11 @@ public record Configuration(
         return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage, forks);
     }
 
+    /** Whether the group was forced on under disk version 4. Under any later one, its first recovery leaves a fork in epoch 0. */
+    public boolean hasUnrecordedRecovery() {
+        return epoch > 0 && forks.stream().noneMatch(fork -> fork.epoch() == 0);
+    }
+
     public Configuration withLineage(Lineage next) {
         return new Configuration(epoch, voters, learners, loss, next, forks);
     }
