@@ -16,5 +16,6 @@ a shard that is running, or that holds an election, never waits.
 The directory's own recovery does not wait: its witnesses are all the nodes, and no one of them need be up.
 
 **Tests.** Three cases of `SnapshotsTest.aShardThatHasGoneBackWaitsToHearFromTheDirectory` fail without the fix. `aShardThatHasOnlyRestartedGoesOnWithoutTheDirectory` has the bound.
+Simulator seeds 2835000 to 2835299 passed with it.
 
 **Cost.** Availability: after a power cut the shards come back a heartbeat or two after the directory, and not with it. While the directory is down, a shard whose nodes restart together takes 2 s longer.

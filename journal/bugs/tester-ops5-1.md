@@ -15,5 +15,6 @@ counts that as a loss, by evicting program 1, which was of that time. That also 
 It takes until the coordinator has heard from one of that shard's nodes, and a program has the new map. So the manual says to start programs only once `status --check` passes.
 
 **Tests.** `OldLossTest.aRecoveryThatKeptNoRecordCountsAsALoss` fails without the fix. Its other case has a recovery that is known to have lost nothing.
+The tester's script, which upgrades real processes, now ends with the `DeclarationException`.
 
 **Cost.** A recovery under version 4 that lost nothing counts as a loss too. So `declareAfterRecovery` may be asked for once, and `find` checks each entry.
