@@ -160,7 +160,7 @@ final class HostedGroups {
     BitSet usedTypes() {
         BitSet all = new BitSet();
         for (StateMachine machine : replication.machines()) {
-            if (machine instanceof Shard shard) shard.usedTypes().addTo(all);
+            if (machine instanceof Shard shard) shard.addUsedTypesTo(all);
         }
         return all;
     }

@@ -6,7 +6,6 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
-import io.driftwood.heap.UsedTypes;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.raft.Group;
@@ -23,6 +22,7 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -311,8 +311,8 @@ public final class Shard implements StateMachine {
     }
 
     /** So may this. */
-    public UsedTypes usedTypes() {
-        return state.heap.usedTypes();
+    public void addUsedTypesTo(BitSet all) {
+        state.heap.usedTypes().addTo(all);
     }
 
     public boolean contains(long ref) {

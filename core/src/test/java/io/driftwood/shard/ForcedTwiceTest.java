@@ -118,7 +118,7 @@ class ForcedTwiceTest implements ShardObserver {
             member.restore(Reader.of(chunk.toArray()));
         }
         BitSet used = new BitSet();
-        member.usedTypes().addTo(used);
+        member.addUsedTypesTo(used);
         assertEquals("{3, 700}", used.toString());
         member.close();
     }

@@ -492,16 +492,11 @@ class AfterALossTest {
     @Test
     void noTypeGetsTheNumberOfAnObjectThatIsLeft() {
         int first = numberOf(Schema.declare(running, Booking.class), new Booking(0, 0));
-        Scope scope = running.scope();
         Place healthy = Place.onShard(healthyShard());
-        Set<Integer> taken = IntStream.range(first + 500, first + 800).boxed().collect(toCollection(TreeSet::new));
-        for (int type : taken)
-            scope.setRoot("type-" + type, scope.allocate(healthy, Draft.of(type).longs(111, 111)));
+        for (int type = first + 500; type < first + 800; type++) running.scope().allocate(healthy, Draft.of(type));
         lose(() -> {});
-
         Driftwood later = cluster.connect();
         assertEquals(first + 800, numberOf(Schema.declare(later, Refund.class), new Refund(0, 0)));
-
         // So may one that turns up later, on a node that was down.
         later.scope().allocate(healthy, Draft.of(first + 802).longs(111));
         Schema schema = Schema.declare(later, Parcel.class, Load.class);
@@ -515,13 +510,11 @@ class AfterALossTest {
         lose(() -> {});
         forceAll();
         Driftwood later = cluster.connect();
-        Schema.declare(later, Booking.class);
-        Ref before = later.scope().getRoot(Roots.TYPES);
+        Scope scope = Schema.declare(later, Booking.class).scope().raw();
+        Ref before = scope.getRoot(Roots.TYPES);
         Schema earlier = Schema.declare(running, Refund.class);
-        Scope scope = later.scope();
         assertTrue(scope.compareAndSetTypes(scope.getRoot(Roots.TYPES), requireNonNull(before)));
         int parcel = numberOf(Schema.declare(later, Parcel.class), new Parcel(0));
-
         int rejoins = running.rejoins();
         try (Operator operator = Operator.connect(cluster.options())) {
             operator.ask(AdminCommand.EVICT, "" + running.programId());
@@ -531,10 +524,9 @@ class AfterALossTest {
     }
 
     private static int numberOf(Schema schema, Record value) {
-        try (Scope scope = schema.heap().scope()) {
-            return scope.read(scope.allocate(Place.onShard(schema.heap().rootShard()), schema.encode(value)))
-                    .type();
-        }
+        Scope scope = schema.heap().scope();
+        Place place = Place.onShard(schema.heap().rootShard());
+        return scope.read(scope.allocate(place, schema.encode(value))).type();
     }
 
     private void sayAllStarted(Driftwood listener) {
