@@ -9,7 +9,6 @@ a small heap 45 of 45. A longer mark could lose every one. Nothing is lost.
 
 Seed 2827408 of the simulator, at `8334d3ba`, fails in the same way with no wide object: it draws a queue of ten references, and not two million, which overflows in nine cycles of one
 outage. Each begins a new outage boundary, and the check allows four. It was left as it is, and the fix does not reach it: one request can overflow such a queue.
-Seed 2845018, at `837ba6c3`, has that queue too, and completes no cycle under load. With a queue of a million it passes.
 
 **Cause.** `KeptRefs` finds runs, so each shuffle counts as cutting every edge, and the remote SATB queue fills faster than it drains (G7). Nothing slowed the writer.
 

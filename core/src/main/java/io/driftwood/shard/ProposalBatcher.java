@@ -42,6 +42,9 @@ final class ProposalBatcher implements GcLog {
     /** A waiting task, with what it has captured. */
     private static final int TASK_BYTES = 128;
 
+    /** A log that is well has so many, however small the share. */
+    private static final int FEW_WAITERS = 64;
+
     private final Group group;
     private final Routes routes;
     private final LongSupplier clockMs;
@@ -238,7 +241,7 @@ final class ProposalBatcher implements GcLog {
      * themselves for ever, so its waiters may hold only an eighth as much as they leave to the node's other shards.
      */
     boolean admitsWaiter(Priority priority) {
-        if (waiters.isEmpty() || 8L * TASK_BYTES * waiters.size() <= tasks.roomBytes(priority))
+        if (waiters.size() < FEW_WAITERS || 8L * TASK_BYTES * waiters.size() <= tasks.roomBytes(priority))
             return admitsTask(priority);
         tasks.countRefusal();
         return false;

@@ -100,6 +100,20 @@ class BudgetTest {
         assertEquals(1, rig.otherShard.frames.size());
     }
 
+    /** With one at a time, marks fell so far behind that cycles gave up. */
+    @Test
+    void butAFewMayWaitHoweverSmallTheShare() {
+        try (Rig small =
+                new Rig(LIMIT_BYTES, CollectorSettings.DEFAULT, new MemoryBudget(MemoryBudget.DEFAULT_BYTES >> 15))) {
+            Writer body = new Writer();
+            new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(body);
+            for (int i = 0; i < 3; i++)
+                small.leader.fromNode(MessageType.DELIVER, small.otherShard, Reader.of(body.toArray()));
+            small.settle();
+            assertEquals(3, small.otherShard.frames.size());
+        }
+    }
+
     @Test
     void norDoAProgramsFences() {
         var fence = new ExpiredPrograms(100, new int[] {1});
