@@ -226,8 +226,11 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
+| [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
 | [recover-too-soon](recover-too-soon.md) | `recover SHARD` failed if it came just after the directory had been forced | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
+| [rivals-move](rivals-move.md) | `migrate` reported success for a move that was called off, if a rival then moved the object | fixed |
+| [several-deadlines](several-deadlines.md) | a call on one key of a collection could take several deadlines | fixed |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |
@@ -271,6 +274,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [shuffled-wide-object](shuffled-wide-object.md) | shuffling the references of a very wide object often enough makes cycles give up | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
+| [slow-adoption](slow-adoption.md) | a coordinator that was slow to begin took running nodes for missing | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
 | [stale-laggard](stale-laggard.md) | a new leader resent all that a voter had lacked long before | fixed |
 | [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |

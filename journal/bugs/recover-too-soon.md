@@ -7,7 +7,7 @@
 **How it showed.** `recover 0 --force` succeeded, and `recover 1 --force` at once exited with 1: "can't be judged until every node has had time to
 report".
 
-**Cause.** The first command returns when there is a coordinator, which may be before every node has reported to it. `recover --gone` waited for that,
+**Cause.** The first command may return before every node has reported to the new coordinator. `recover --gone` waited for that,
 and the other forms did not.
 
 **Fix.** Every command asks again after that refusal, for up to 10 s. The refusal has done nothing.

@@ -2,6 +2,7 @@ package io.driftwood.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +21,11 @@ class NewCoordinatorTest {
     void noOtherIs() {
         assertThrows(BadArgumentException.class, () -> afterTwoRefusals("Shard 1 has a leader."));
         assertEquals(1, asked.get());
+    }
+
+    @Test
+    void oneThatIsStillBeingElectedIsWaitedFor() throws InterruptedException {
+        assertTrue(NewCoordinator.appears(() -> asked.incrementAndGet() > 2));
     }
 
     private int afterTwoRefusals(String why) throws InterruptedException {

@@ -248,7 +248,8 @@ final class OperatorCommands {
         }
 
         private void recoverGroup(Operator operator, int group) throws InterruptedException {
-            if (group != Refs.DIRECTORY && operator.status().coordinator() == 0)
+            if (group != Refs.DIRECTORY
+                    && !NewCoordinator.appears(() -> operator.status().coordinator() != 0))
                 throw new CommandException(
                         "no coordinator answers, and that must be put right first. See `driftwood status`");
             print(operator, group + (force ? " force" : ""));

@@ -29,13 +29,24 @@ public final class AsyncScope {
     private final HandleOwner owner;
     private final Engine engine;
     private final ProgramProtocol program;
-    final long timeoutNs;
+    private final long timeoutNs;
 
-    AsyncScope(HandleOwner owner, long timeoutNs) {
+    /** Whether its calls all end by {@link #sharedDeadlineNs}. */
+    final boolean sharesDeadline;
+
+    private final long sharedDeadlineNs;
+
+    AsyncScope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
         this.owner = owner;
         this.engine = owner.engine;
         this.program = engine.program;
         this.timeoutNs = timeoutNs;
+        this.sharesDeadline = sharesDeadline;
+        this.sharedDeadlineNs = sharesDeadline ? engine.deadline(timeoutNs) : 0;
+    }
+
+    long timeoutNs() {
+        return sharesDeadline ? Math.max(1, sharedDeadlineNs - engine.deadline(0)) : timeoutNs;
     }
 
     public CompletableFuture<Ref> allocate(Draft fields) {
@@ -67,7 +78,7 @@ public final class AsyncScope {
 
     private CompletableFuture<View> read(Ref object, int field, ReadPath path) {
         engine.checkOwns(object);
-        PathRead read = new PathRead(owner.forNext(), object, field, path, engine.deadline(timeoutNs));
+        PathRead read = new PathRead(owner.forNext(), object, field, path, engine.deadline(timeoutNs()));
         engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise;
     }
@@ -78,7 +89,7 @@ public final class AsyncScope {
      */
     public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
         engine.checkOwns(table);
-        PathRead read = new PathRead(owner.forNext(), table, key, path, engine.deadline(timeoutNs));
+        PathRead read = new PathRead(owner.forNext(), table, key, path, engine.deadline(timeoutNs()));
         engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise.thenQuietly(read::lookup);
     }
@@ -164,7 +175,7 @@ public final class AsyncScope {
 
     public CompletableFuture<Void> checkRoot(NamedRoot root) {
         owner.checkOpen();
-        return new RootChecks(owner, List.of(root)).check(engine.deadline(timeoutNs));
+        return new RootChecks(owner, List.of(root)).check(engine.deadline(timeoutNs()));
     }
 
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
@@ -221,7 +232,7 @@ public final class AsyncScope {
 
     public CompletableFuture<Location> locate(Ref object) {
         CallFuture<Location> promise = new CallFuture<>();
-        long deadlineNs = engine.deadline(timeoutNs);
+        long deadlineNs = engine.deadline(timeoutNs());
         return start(object, promise, () -> program.locate(object.id, deadlineNs, promise.after(this::location)));
     }
 
@@ -236,7 +247,7 @@ public final class AsyncScope {
 
     public CompletableFuture<Void> migrate(Ref object, Place destination) {
         CallFuture<Void> promise = new CallFuture<>();
-        long deadlineNs = engine.deadline(timeoutNs);
+        long deadlineNs = engine.deadline(timeoutNs());
         Where where = destination.where();
         Ref neighbour = destination.neighbour == null ? object : destination.neighbour;
         engine.checkOwns(neighbour);
@@ -271,12 +282,12 @@ public final class AsyncScope {
     <T> ReceiveCall<T> startReceive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
         ReceiveCall<T> call = new ReceiveCall<>(owner.forNext(), channel, readRest);
         long untilNs = engine.deadline(Options.nanos(timeout));
-        var unused = start(channel, call.promise, () -> call.start(untilNs, timeoutNs));
+        var unused = start(channel, call.promise, () -> call.start(untilNs, timeoutNs()));
         return call;
     }
 
     public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {
-        return TicketCalls.issue(owner.forNext(), timeoutNs, object, life);
+        return TicketCalls.issue(owner.forNext(), timeoutNs(), object, life);
     }
 
     public CompletableFuture<Ref> redeem(byte[] ticket) {
@@ -297,11 +308,13 @@ public final class AsyncScope {
 
     <T> TransactionRunner<T> runner(boolean retries) {
         owner.checkOpen();
-        return new TransactionRunner<>(owner, timeoutNs, retries);
+        return new TransactionRunner<>(owner, timeoutNs(), retries);
     }
 
     Batch batch(Place place) {
-        return new Batch(new ClientCall(owner.forNext(), timeoutNs, 320), place);
+        ClientCall call = new ClientCall(owner.forNext(), timeoutNs, 320);
+        if (sharesDeadline) call.endBy(sharedDeadlineNs);
+        return new Batch(call, place);
     }
 
     private Batch single() {
@@ -309,7 +322,7 @@ public final class AsyncScope {
     }
 
     private ClientCall call() {
-        return new ClientCall(owner.forNext(), timeoutNs, 32);
+        return new ClientCall(owner.forNext(), timeoutNs(), 32);
     }
 
     private ClientCall onRoot(Op op, String name) {

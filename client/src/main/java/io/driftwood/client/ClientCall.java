@@ -24,6 +24,7 @@ class ClientCall extends Request implements Runnable {
 
     private final long timeoutNs;
     private long dueNs;
+    private boolean isDueFixed;
     private @Nullable CallFuture<?> promise;
     private @Nullable Result<?> firstResult;
     private @Nullable Result<?> lastResult;
@@ -46,6 +47,12 @@ class ClientCall extends Request implements Runnable {
         this.owner = owner;
         this.timeoutNs = timeoutNs;
         traceBy(owner.trace);
+    }
+
+    /** In place of its timeout, which counts from when it is sent. */
+    final void endBy(long deadlineNs) {
+        dueNs = deadlineNs;
+        isDueFixed = true;
     }
 
     final ClientCall begin(Op op) {
@@ -142,7 +149,7 @@ class ClientCall extends Request implements Runnable {
         if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
         owner.checkOpen();
         promise = outcome;
-        dueNs = owner.engine.deadline(timeoutNs);
+        if (!isDueFixed) dueNs = owner.engine.deadline(timeoutNs);
         owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
         return outcome;
     }

@@ -25,9 +25,13 @@ public final class Scope implements AutoCloseable {
     private final AsyncScope async;
 
     Scope(HandleOwner owner, long timeoutNs) {
+        this(owner, timeoutNs, false);
+    }
+
+    private Scope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
         this.owner = owner;
         this.engine = owner.engine;
-        this.async = new AsyncScope(owner, timeoutNs);
+        this.async = new AsyncScope(owner, timeoutNs, sharesDeadline);
     }
 
     /** The same calls, as futures. */
@@ -61,6 +65,11 @@ public final class Scope implements AutoCloseable {
     /** The same, but the body runs once, and a conflict is a {@link ConflictException}. */
     public <T extends @Nullable Object> T transactOnce(Function<Transaction, T> body) {
         return async.<T>runner(false).run(body);
+    }
+
+    /** For a call on a data structure that is several requests: the same scope, but they have one deadline between them, from now. */
+    public Scope forOneCall() {
+        return async.sharesDeadline ? this : new Scope(owner, async.timeoutNs(), true);
     }
 
     /** For a data structure that has just been read. Throws {@link ClosedException} unless the root still points to it. */
@@ -237,7 +246,10 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().exists(id));
     }
 
-    /** Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. */
+    /**
+     * Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. If another
+     * caller moves it elsewhere before this one has seen it arrive, it is moved again, and the outcome is that of the second try.
+     */
     public void migrate(Ref object, Place destination) {
         engine.await(blocking().migrate(object, destination));
     }
@@ -301,7 +313,7 @@ public final class Scope implements AutoCloseable {
 
     /** How long each of its calls may take. */
     public Duration deadline() {
-        return Duration.ofNanos(async.timeoutNs);
+        return Duration.ofNanos(async.timeoutNs());
     }
 
     public boolean isOpen() {

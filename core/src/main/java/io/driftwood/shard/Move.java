@@ -55,6 +55,7 @@ final class Move {
     long firstSeenAtNs;
     long firstAskedAtNs;
     long askedAtNs;
+    long repeatAtNs;
     final Recipient recipient = new Recipient();
 
     Move(long id, long object, long home, int destination) {

@@ -189,8 +189,9 @@ final class ShardLeader {
             movingBytes.clear();
             for (Move move : state.outgoing.all()) {
                 if (!isInWindow(move)) continue;
-                boolean isStale = nowNs - move.askedAtNs >= resendNs || move.recipient.hasMissed(routes, move.peer());
-                if (!move.asked || isStale) ask(move, nowNs);
+                // M4: a repeat that left before its first copy could have crossed a narrow link would jam that.
+                long waitNs = Math.max(resendNs, StuckMoves.crossingNs(bytesUpTo(move)));
+                if (!move.asked || isStale(move, waitNs, nowNs)) ask(move, waitNs, nowNs);
             }
             if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
         }
@@ -206,7 +207,19 @@ final class ShardLeader {
         return true;
     }
 
-    private void ask(Move move, long nowNs) {
+    /** Just after {@link #isInWindow}: its own bytes, and those of the older moves to the same shard. */
+    private int bytesUpTo(Move move) {
+        return move.stage == Move.Stage.SAVE ? movingBytes.get(move.peer()) : 0;
+    }
+
+    /** It has had its time behind all that was ahead of it, or the peer has been silent for too long for what still is. */
+    private boolean isStale(Move move, long waitNs, long nowNs) {
+        return nowNs - move.repeatAtNs >= 0
+                || Math.min(nowNs - move.askedAtNs, stuckMoves.silentNs(move.peer(), nowNs)) >= waitNs
+                || move.recipient.hasMissed(routes, move.peer());
+    }
+
+    private void ask(Move move, long waitNs, long nowNs) {
         state.outgoing.writeQuestion(move, out);
         Link link = routes.toLeader(move.peer());
         if (link != null) link.send(out);
@@ -214,6 +227,7 @@ final class ShardLeader {
         if (!move.asked) move.firstAskedAtNs = nowNs;
         move.asked = true;
         move.askedAtNs = nowNs;
+        move.repeatAtNs = nowNs + waitNs;
         move.recipient.sent(routes, move.peer());
     }
 

@@ -33,6 +33,16 @@ final class StuckMoves {
         answeredNs.put(shard, nowNs);
     }
 
+    /** Since its last answer, or for ever. */
+    long silentNs(int shard, long nowNs) {
+        Long lastNs = answeredNs.get(shard);
+        return lastNs == null ? Long.MAX_VALUE : nowNs - lastNs;
+    }
+
+    static long crossingNs(int bytes) {
+        return NS_PER_BYTE * bytes;
+    }
+
     void look(long nowNs) {
         if (nowNs - nextLookNs < 0) return;
         nextLookNs = nowNs + LOOK_NS;
@@ -55,9 +65,8 @@ final class StuckMoves {
 
     private boolean isStuck(Move move, long nowNs) {
         if (move.stage != Move.Stage.SAVE || !move.asked) return false;
-        long silentNs = nowNs - answeredNs.getOrDefault(move.destination, move.firstAskedAtNs);
-        long patienceNs = PATIENCE_NS + NS_PER_BYTE * state.heap.cellBytes(Refs.slot(move.object));
-        return Math.min(silentNs, nowNs - move.firstAskedAtNs) > patienceNs;
+        long patienceNs = PATIENCE_NS + crossingNs(state.heap.cellBytes(Refs.slot(move.object)));
+        return Math.min(silentNs(move.destination, nowNs), nowNs - move.firstAskedAtNs) > patienceNs;
     }
 
     private void proposeToCallOff(Move move) {

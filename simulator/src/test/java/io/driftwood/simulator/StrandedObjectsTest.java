@@ -12,6 +12,7 @@ import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -21,6 +22,7 @@ import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
@@ -38,11 +40,16 @@ class StrandedObjectsTest {
     private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
     private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
     private final Cluster cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, 3);
-    private final AsyncScope scope = connect("mover");
+    private final SimulatedHost mover = net.addHost("mover", Link.Role.PROGRAM);
+    private final AsyncScope scope = connect(mover);
 
     private AsyncScope connect(String name) {
+        return connect(net.addHost(name, Link.Role.PROGRAM));
+    }
+
+    private AsyncScope connect(SimulatedHost host) {
         assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
-        SimulatedProcess process = net.addHost(name, Link.Role.PROGRAM).start(random.split());
+        SimulatedProcess process = host.start(random.split());
         Options options = Options.seeds(cluster.seeds());
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
@@ -73,6 +80,25 @@ class StrandedObjectsTest {
                 2, requireNonNull(requireNonNull(cluster.leaderOf(1)).shard(1)).objects().length);
         assertEquals(
                 0, requireNonNull(requireNonNull(cluster.leaderOf(2)).shard(2)).objects().length);
+    }
+
+    /** The mover does not see the moment between the two moves. */
+    @Test
+    void norDoesARivalsMoveElsewherePassForIt() {
+        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
+        await(scope.setRoot("moved", object));
+        var _ = net.drop(frame -> frame.type() == MessageType.MOVE && frame.group() == 2);
+        CompletableFuture<Void> move = scope.migrate(object, Place.onShard(2));
+        world.runFor(500 * MS);
+        Runnable heal = net.drop(frame -> frame.from() == mover);
+        AsyncScope rival = connect("rival");
+        await(rival.migrate(requireNonNull(await(rival.getRoot("moved"))), Place.onShard(3)));
+        heal.run();
+
+        Throwable failure = failure(move);
+        if (failure instanceof OutcomeUnknownException unknown) failure = failure(unknown.outcome());
+        assertInstanceOf(RefusedException.class, failure);
+        assertEquals(3, await(scope.locate(object)).shard());
     }
 
     @Test

@@ -150,7 +150,7 @@ final class BTree implements AutoCloseable {
     }
 
     TypedScope scopeFor(Source source) {
-        return schema.in(schema.heap().scope(source.deadline()));
+        return schema.in(schema.heap().scope(source.deadline()).forOneCall());
     }
 
     @Override

@@ -121,7 +121,8 @@ public final class HeapList<T> implements AutoCloseable {
         return pageSize;
     }
 
-    public long size(Context context) {
+    public long size(Context caller) {
+        Context context = Parts.forOneCall(caller);
         return opened.name.read(
                 context,
                 () -> context instanceof TypedTransaction tx ? indexOf(end(tx)) : learnSize((TypedScope) context));
@@ -134,7 +135,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     /** An element's object. */
-    public @Nullable Handle<T> handle(Context context, long index) {
+    public @Nullable Handle<T> handle(Context caller, long index) {
+        Context context = Parts.forOneCall(caller);
         return opened.name.<@Nullable Handle<T>>read(context, () -> handleAt(context, index));
     }
 
@@ -148,7 +150,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
-    public @Nullable Snapshot<T> read(Context context, long index, Fetch<T> fetch) {
+    public @Nullable Snapshot<T> read(Context caller, long index, Fetch<T> fetch) {
+        Context context = Parts.forOneCall(caller);
         return opened.name.<@Nullable Snapshot<T>>read(context, () -> heap.await(readAt(context, index, fetch)));
     }
 
@@ -156,9 +159,10 @@ public final class HeapList<T> implements AutoCloseable {
      * Blocks if this program has yet to learn of the element, or where its page is. So on the client's loop, {@link #findPages} first.
      * After a rejoin, the first such call on the loop has that done again, and waits for it without blocking.
      */
-    public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
+    public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context caller, long index, Fetch<T> fetch) {
         if (opened.name.root() != null && relearning.isDueOnLoop())
-            return relearning.before(() -> readAsync(context, index, fetch));
+            return relearning.before(() -> readAsync(caller, index, fetch));
+        Context context = Parts.forOneCall(caller);
         opened.name.joinIfTransaction(context);
         // B9: it may be out of bounds only because the list has been deleted.
         if (context instanceof TypedScope && !isInside(context, index))
@@ -181,7 +185,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     /** In a scope, setting null needs no room. */
-    public void set(Context context, long index, @Nullable Handle<T> element) {
+    public void set(Context caller, long index, @Nullable Handle<T> element) {
+        Context context = Parts.forOneCall(caller);
         write(context, () -> setAt(context, index, element));
     }
 
@@ -205,7 +210,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     public boolean compareAndSet(
-            Context context, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
+            Context caller, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
+        Context context = Parts.forOneCall(caller);
         return opened.name.write(context, () -> compareAndSetAt(context, index, expected, element));
     }
 
@@ -296,7 +302,8 @@ public final class HeapList<T> implements AutoCloseable {
         return append(context, MapWriter.Value.of(element));
     }
 
-    private long append(Context context, MapWriter.Value<T> element) {
+    private long append(Context caller, MapWriter.Value<T> element) {
+        Context context = Parts.forOneCall(caller);
         return opened.name.write(context, () -> appendAtEnd(context, element));
     }
 

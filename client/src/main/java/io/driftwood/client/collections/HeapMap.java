@@ -165,7 +165,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         }
     }
 
-    private @Nullable Handle<V> write(Context context, K key, MapWriter.Condition condition, MapWriter.Value<V> value) {
+    private @Nullable Handle<V> write(Context caller, K key, MapWriter.Condition condition, MapWriter.Value<V> value) {
+        Context context = Parts.forOneCall(caller);
         Opened<V> parts = opened.get(context);
         byte[] bytes = encode(parts.tree, key);
         return opened.name.<@Nullable Handle<V>>write(
@@ -216,7 +217,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return read(context, key, fetch.path(type));
     }
 
-    private @Nullable Snapshot<V> read(Context context, K key, ReadPath path) {
+    private @Nullable Snapshot<V> read(Context caller, K key, ReadPath path) {
+        Context context = Parts.forOneCall(caller);
         View value = lookUp(context, key, path).view();
         if (value == null) return null;
         // Between the two reads a transaction may have taken it out and changed it, which no reader of the key may see.
@@ -228,7 +230,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The value's object, without reading it. */
     public final @Nullable Handle<V> handle(Context context, K key) {
-        return Handle.ofNullable(type, lookUp(context, key, null).value());
+        return Handle.ofNullable(
+                type, lookUp(Parts.forOneCall(context), key, null).value());
     }
 
     public final boolean containsKey(Context context, K key) {
@@ -304,7 +307,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     /** Sets one field of a key's value, in place. Returns false if the key has none. */
-    public final <F> boolean set(Context context, K key, Field<V, F> field, @Nullable F value) {
+    public final <F> boolean set(Context caller, K key, Field<V, F> field, @Nullable F value) {
+        Context context = Parts.forOneCall(caller);
         if (context instanceof TypedScope scope) {
             BTree tree = opened.get(scope).tree;
             byte[] bytes = encode(tree, key);

@@ -110,9 +110,16 @@ final class Parts {
         }
     }
 
+    /** Promise 6: the requests of a call on one key or element have one deadline between them, as those of a transaction have. */
+    static Context forOneCall(Context caller) {
+        return caller instanceof TypedScope scope ? scope.forOneCall() : caller;
+    }
+
     /** For reads on a call's behalf that are no part of its context. They have its deadline, or for null the client's. */
     static Scope scopeFor(Driftwood heap, @Nullable Context caller) {
-        return caller == null ? heap.scope() : heap.scope(new Source(caller).deadline());
+        return caller == null
+                ? heap.scope()
+                : heap.scope(new Source(caller).deadline()).forOneCall();
     }
 
     static RefusedException lostRace() {

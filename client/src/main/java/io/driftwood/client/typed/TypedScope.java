@@ -33,6 +33,11 @@ public final class TypedScope implements Context, AutoCloseable {
         return scope;
     }
 
+    /** See {@link Scope#forOneCall}. */
+    public TypedScope forOneCall() {
+        return new TypedScope(schema, scope.forOneCall());
+    }
+
     /** See {@link Scope#transact}. */
     public <T extends @Nullable Object> T transact(Function<TypedTransaction, T> body) {
         return scope.transact(tx -> body.apply(new TypedTransaction(schema, tx)));

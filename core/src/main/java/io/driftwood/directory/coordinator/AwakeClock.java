@@ -12,12 +12,18 @@ final class AwakeClock implements LongSupplier {
     private final long longestStepNs;
     private long tickedAtNs;
     private long awakeNs;
+    private boolean isStarted;
 
     /** @param longestStepNs well over the time between calls to {@link #tick} */
     AwakeClock(Loop loop, long longestStepNs) {
         this.loop = loop;
         this.longestStepNs = longestStepNs;
-        tickedAtNs = loop.nanoTime();
+    }
+
+    /** Until now it has stood still. A coordinator hears from nobody before it serves, however long it takes to begin. */
+    void start() {
+        tick();
+        isStarted = true;
     }
 
     void tick() {
@@ -27,6 +33,6 @@ final class AwakeClock implements LongSupplier {
 
     @Override
     public long getAsLong() {
-        return awakeNs + Math.min(loop.nanoTime() - tickedAtNs, longestStepNs);
+        return isStarted ? awakeNs + Math.min(loop.nanoTime() - tickedAtNs, longestStepNs) : 0;
     }
 }

@@ -131,6 +131,7 @@ public final class Coordinator {
         // A forced recovery has reached this member and not yet this node's map, or the other way round.
         if (known.map().directoryGroup().epoch() != group.epoch()) return;
         if (known.isNone()) {
+            clock.start(); // A new cluster has no node or program to misjudge.
             ClusterIdentity first = host.draftIdentity();
             if (first != null) adopt(first);
         } else if (known.map().version() > state.map().version()) {
@@ -156,6 +157,7 @@ public final class Coordinator {
 
     private void serve() {
         LOG.info("Node {} is the coordinator in term {}", host.node(), group.term());
+        clock.start();
         editor.mapChanged();
         gcCoordinator = host.startCycles(new CycleRegistry());
     }

@@ -66,6 +66,7 @@ public final class Migrator {
         private final long home;
         private final Caller<Void> caller;
         private int destination;
+        private boolean isRepeat;
         private final Set<ObjectProbe> looks = new LinkedHashSet<>();
         private long lookedNs;
         private long gapNs = MS;
@@ -123,7 +124,10 @@ public final class Migrator {
                     stopWatching();
                     if (presence == Presence.FORWARDED) forwarding.put(home, next);
                     if (presence == Presence.HERE) caller.failed(whyItStayed());
-                    else caller.done(null);
+                    else if (presence == Presence.FORWARDED && Refs.shard(next) == destination) caller.done(null);
+                    // The forwarder goes once the object's home points past it.
+                    else if (presence == Presence.GONE && source != home) watch(home);
+                    else repeat();
                 }
 
                 @Override
@@ -143,6 +147,14 @@ public final class Migrator {
             dispatcher.submit(probe, loop.now() + FOR_EVER_NS, delayNs);
         }
 
+        /** It has gone elsewhere. Between two looks this move may have been called off, and another's have begun. */
+        private void repeat() {
+            Move again = new Move(home, caller);
+            again.isRepeat = true;
+            again.goTo(destination);
+            dispatcher.submit(again, deadlineNs);
+        }
+
         /** T1: a look that waited for a shard which had fallen silent would hold the object after the call has ended. */
         private void stopWatching() {
             List<ObjectProbe> rest = List.copyOf(looks);
@@ -155,7 +167,7 @@ public final class Migrator {
 
         @Override
         protected void onFailure(CallFailure failure) {
-            caller.failed(failure);
+            caller.failed(isRepeat ? failure.afterSending() : failure);
         }
 
         @Override
