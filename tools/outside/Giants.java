@@ -26,8 +26,8 @@ final class Giants {
         Program.start(2, 0, (world, scope) -> setSlotInTwoRounds(world, scope, Program.dice(SLOTS)));
     }
 
-    /** Drops the first field of an object of its own, again and again. Each of the rest has the only reference to a part on another shard, and a slip of the mark would free that. */
-    static void shift(Path ready, Path stop) throws Exception {
+    /** Drops the first field of an object of its own, or reverses its fields, again and again. Each has the only reference to a part on another shard, and a slip of the mark would free that. */
+    static void rearrange(boolean reverses, Path ready, Path stop) throws Exception {
         World world = Program.insist(Program::world);
         try (Scope scope = Program.heap.scope(java.time.Duration.ofSeconds(20))) {
             Ref table = createWide(scope, SHIFTED_WIDTH, i -> world.shard(i == 1 ? 1 : 2 + i % 3));
@@ -35,15 +35,18 @@ final class Giants {
             while (!Files.exists(stop)) try (Scope brief = Program.heap.scope()) {
                 new Call("shifted", "shift").writing().run(() -> brief.transact(tx -> {
                     View old = tx.read(table);
-                    tx.setFields(table, Draft.of().refs(IntStream.range(1, old.refCount()).mapToObj(old::getRef).toArray(Ref[]::new)));
+                    IntStream fields = reverses ? IntStream.range(0, old.refCount()).map(i -> old.refCount() - 1 - i) : IntStream.range(1, old.refCount());
+                    tx.setFields(table, Draft.of().refs(fields.mapToObj(old::getRef).toArray(Ref[]::new)));
                     return null;
                 }));
             } catch (Call.Failed _) {
             }
             World.each(1, _ -> new Call("shifted", "walk").with("many", true).run(() -> {
                 View left = scope.read(table);
+                boolean isReversed = reverses && scope.getLong(left.getRef(0), 0) != 0;
                 for (int from = SLOTS; from < left.refCount(); from += STRIDE) {
-                    var parts = IntStream.range(from, Math.min(left.refCount(), from + STRIDE)).mapToObj(i -> scope.async().read(left.getRef(i))).toList();
+                    var parts = IntStream.range(from, Math.min(left.refCount(), from + STRIDE))
+                            .mapToObj(i -> scope.async().read(left.getRef(isReversed ? left.refCount() - 1 - i : i))).toList();
                     for (int i = 0; i < parts.size(); i++) Plans.check(Program.heap.await(parts.get(i)), SHIFTED_WIDTH - left.refCount() + from + i);
                 }
                 return null;

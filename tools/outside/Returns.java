@@ -113,6 +113,23 @@ final class Returns {
         for (Thread thread : threads) thread.join();
     }
 
+    /** Nothing is ever sent to its channel. It returns with its receives under way. */
+    static void pollUntilStopped(Path ready, Path stop) throws Exception {
+        Scope scope = Program.heap.scope();
+        for (int shard : Program.insist(Program::world).shards) {
+            Ref channel = Program.insist(() -> new Call("tray", "open").writing().run(() -> scope.openChannel(Place.onShard(shard), 1)));
+            Thread.ofPlatform().daemon().start(() -> {
+                while (!Program.stopping) try {
+                    scope.receive(channel, Duration.ofMillis(100));
+                } catch (Exception _) {
+                    Program.sleep(10);
+                }
+            });
+        }
+        Files.createFile(ready);
+        while (!Files.exists(stop)) Program.sleep(10);
+    }
+
     private void giveUp(Scope scope) throws InterruptedException {
         if (Program.dice(4) == 0) interruptWhileReading(scope);
         else cancel(scope);

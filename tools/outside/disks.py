@@ -6,17 +6,12 @@ from rig import Stuck, sh
 
 class Disks(Nemesis):
     def empty_disk(self):
-        node = self._victim()
-        self.rig.kill(node)
-        self._lose_disk(node)
-        self.rig.start(node)
+        self._restart_on_a_lost_disk(self._victim())
 
     def old_disk(self):
         node = self._victim()
         self._copy_disk(node)
-        self.rig.kill(node)
-        self._lose_disk(node)
-        self.rig.start(node)
+        self._restart_on_a_lost_disk(node)
 
     def old_disk_of_a_stopped_node(self):
         """One directory of a backup is copied back, which is no restore."""
@@ -26,9 +21,7 @@ class Disks(Nemesis):
         self.rig.start(node)
         self.rig.await_whole()
         self._hold(1, 3)
-        self.rig.kill(node)
-        self._lose_disk(node)
-        self.rig.start(node)
+        self._restart_on_a_lost_disk(node)
 
     def lost_disk_behind_cut(self):
         """A and B confirm writes without C. Then A forgets them, and only A and C can talk."""
@@ -89,7 +82,7 @@ class Disks(Nemesis):
                 if how == 0: os.remove(name)
                 elif how == 1: f.truncate(at)
                 else: os.pwrite(f.fileno(), self.dice.randbytes(64), at)
-        with self._expect("serving", "D7"):
+        with self._expect("serving", "D7"), self._unnoticed():
             self._hold(5, 20)
         if node.process.poll() is not None: raise Stuck(f"node {node.number} exited by itself, with {node.process.returncode}")
         self.rig.kill(node)

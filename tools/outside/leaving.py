@@ -1,13 +1,12 @@
 """Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
 import re
+import signal
 import time
 from nemesis import LEASE, Nemesis
-from rig import Box, Stuck
+from rig import Stuck
 
 
 class Leaving(Nemesis):
-    spare_box = None
-
     def returned_messages(self):
         """Clients give up receives and close, one after another. Meanwhile a node dies, and others stand still."""
         with self._beside("returns"):
@@ -44,9 +43,29 @@ class Leaving(Nemesis):
         self._leave_restless("an eviction")
         self._leave_restless("a cut past its lease")
 
+    def close_while_its_shard_is_down(self):
+        """The program is heard throughout, and so does not expire."""
+        shard, nodes = self._shard()
+        program = self.rig.run("restless-closes", shard)
+        self.notes["left"] = {program.life: "closes with its shard down"}
+        self._await_ready(program)
+        self._hold(0.5, 1)
+        self.rig.kill(*nodes[:2])
+        self.rig.stop(program)
+        self._restart(nodes[:2])
+
+    def exit_after_a_full_stop(self):
+        """It polls an empty channel, and so has a take under way, but no message."""
+        program = self.rig.run("idle-bare-exits")
+        self._await_ready(program)
+        for node in self.nodes:
+            self.rig.kill(node, how=signal.SIGTERM)
+        self._expect_exit([program], 60)
+        self._restart(self.nodes)
+
     def _leave_restless(self, trouble):
         shard, _ = self._shard()
-        box = self.spare_box = self.spare_box or Box(self.rig, 110)
+        box = self._spare_box()
         programs = {how: self.rig.run("restless-" + how, shard, box) for how in ("closes", "exits", "bare-exits")}
         for how, program in programs.items():
             self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble} in mid-take"
@@ -75,7 +94,7 @@ class Leaving(Nemesis):
     def _leave(self, how, trouble):
         self.rig.await_whole()
         shard, (leader, *_) = self._shard()
-        box = self.spare_box = self.spare_box or Box(self.rig, 110)
+        box = self._spare_box()
         program = self.rig.run(how, shard, box)
         self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble}"
         self._await_ready(program)

@@ -60,6 +60,11 @@ def force_shard(rig, shard):
     return rig.command("recover", shard, "--force").returncode == 0
 
 
+def is_too_soon(rig, shard):
+    """It only asks what would be done."""
+    return "had time to report" in rig.command("recover", shard).stdout
+
+
 def give_up(rig, shard):
     """The writes that a forced recovery has left out."""
     rig.command("recover", f"--give-up={shard}", "--force")

@@ -9,7 +9,7 @@ LEASE = 10
 class Nemesis:
     def __init__(self, rig, seed):
         self.rig, self.dice, self.nodes, self.programs, self.notes = rig, random.Random(seed), rig.nodes, rig.programs, {}
-        self.added = len(self.nodes)
+        self.added, self.spare_box = len(self.nodes), None
 
     def _hold(self, low=2, high=6):
         time.sleep(self.dice.uniform(low, high))
@@ -37,6 +37,23 @@ class Nemesis:
         start = now()
         yield
         self.notes.setdefault("expect", []).append(dict(what=what, promises=promises, start=start, end=now(), **details))
+
+    @contextlib.contextmanager
+    def _unnoticed(self):
+        """What befalls one node costs an election, and no more."""
+        with self._expect("no failure", "D7"), self._expect("quick", "D7", load="register", plain=1, transaction=1.5):
+            yield
+
+    def _cut_link(self, a, b):
+        a.deaf_to([b])
+        if self.dice.random() < 0.5: b.deaf_to([a])
+
+    def _well_without(self, status, down):
+        return [s["id"] for s in status["shards"] if len(set(down) & set(self._members(status, s))) < 2]
+
+    def _spare_box(self):
+        self.spare_box = self.spare_box or Box(self.rig, 110)
+        return self.spare_box
 
     def _cut(self, side):
         boxes = self.nodes + self.programs
@@ -68,8 +85,15 @@ class Nemesis:
             if now() > end: return
             time.sleep(0.02)
 
-    def _await_ready(self, program):
-        self._await(lambda: os.path.exists(f"{self.rig.home}/ready-{program.life}"), 60, f"program {program.life} is not ready after a minute")
+    def _await_ready(self, program, sign="ready"):
+        self._await(lambda: os.path.exists(f"{self.rig.home}/{sign}-{program.life}"), 60, f"program {program.life} is not ready after a minute")
+
+    def _expect_exit(self, programs, seconds):
+        self.rig.ask_to_stop(*programs)
+        self._await(lambda: all(program.poll() is not None for program in programs), seconds)
+        for program in (program for program in programs if program.poll() is None):
+            self.notes.setdefault("held_up", []).append(program.life)
+            program.kill()
 
     def _await_refilling(self, node):
         """Until the node has been sent some megabytes, of the tens that it needs."""
@@ -91,9 +115,16 @@ class Nemesis:
         power.forget(node)
         if os.path.exists(node.data + ".old"): os.rename(node.data + ".old", node.data)
 
+    def _restart_on_a_lost_disk(self, node):
+        with self._unnoticed():
+            self.rig.kill(node)
+            self._lose_disk(node)
+            self.rig.start(node)
+            self.rig.await_whole()
+
     def _bad_disk(self, mode):
         shard, (node, *_) = self._shard()
-        with self._beside("bulk", shard):
+        with self._beside("bulk", shard), self._unnoticed():
             node.disk(mode)
             time.sleep(8)
             with self._expect("serving", "D7", node=node.number, disk=mode):
@@ -105,6 +136,7 @@ class Nemesis:
         """Runs one more program: see Program.main."""
         program = self.rig.run(mode, number)
         time.sleep(3)
+        self._await_ready(program, "joined")
         yield program
         self.rig.stop(program)
 

@@ -64,6 +64,51 @@ class Operations(Nemesis):
         time.sleep(5)
         self._command("recover", f"--gone={gone.address}", "--force", "--wait=2m")
 
+    def restart_beside_a_fourth_voter(self):
+        """One node is destroyed, and a leader restarts as its replacement begins to vote. If that stops a group, the status must say what to do."""
+        gone, self.notes["also"] = self.dice.choice(self.nodes[1:]), "D10"
+        number = next(n["id"] for n in self.rig.whole["nodes"] if n["address"] == gone.address)
+        before = {group["id"]: {m["node"] for m in group["members"]} for group in self._groups_on(self.rig.whole, [gone])}
+        self._remove_node(gone)
+        self._add_node()
+        time.sleep(15)
+        for node in self.nodes:
+            node.disk("s")
+        joined = lambda: [g for g in self.rig.status()["shards"] if g["leader"] and g["id"] in before
+                          and any(m["node"] not in before[g["id"]] and m["state"] in ("LEARNER", "FOLLOWER") for m in g["members"])]
+        self._await(joined, 30)
+        leader = next((self.rig.node(self.rig.status(), g["leader"]) for g in joined()), self.nodes[0])
+        self._hold(0, 0.6)
+        self.rig.kill(leader)
+        for node in self.nodes:
+            node.disk("-")
+        self.rig.start(leader)
+        advised = lambda s: all(g["leader"] for g in s["shards"] + [s["directory"]]) or any(f"recover --gone {number}" in p or "no whole copy" in p for p in s["problems"])
+        time.sleep(8)
+        self._await(lambda: advised(self.rig.status()), 20)
+        if not advised(self.rig.status()): self.notes["unadvised"] = self.rig.status()["problems"]
+        self._command("recover", f"--gone={number}", "--force", "--wait=2m")
+
+    def cut_link_after_a_recovery(self):
+        """A shard is forced on from its leader, which has every write. The other two return, and one can't reach the new leader."""
+        shard, (_, *away) = self._shard()
+        for node in away:
+            self.rig.kill(node)
+            time.sleep(3)
+        self.notes.update(also="D10", accepted_loss=True, forced=manual.force_shard(self.rig, shard))
+        leader = lambda: next(s["leader"] for s in self.rig.status()["shards"] if s["id"] == shard)
+        if self.notes["forced"]:
+            self._await(leader, 60, "a shard has no leader a minute after it was forced")
+            self._cut_link(away[0], self.rig.node(self.rig.status(), leader()))
+        self.rig.start(*away)
+        self.rig.hurry(True)
+        time.sleep(15)
+        # Its other shards may be waiting for both ends of the link.
+        if all(s["leader"] for s in self.rig.status()["shards"]):
+            with self._expect("completing", "B4 G4"):
+                time.sleep(15)
+        self._mend()
+
     def gone_during_refill(self):
         """C lacks writes, A's disk is lost, and B dies while it refills them. B is destroyed only if `recover` says that nothing can be lost."""
         nodes = self._shard()[1]
@@ -134,7 +179,7 @@ class Operations(Nemesis):
         down = self.dice.sample(directory, len(directory) // 2 + 1)
         with self._beside("writers"):
             self.rig.kill(*down)
-            with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if len(set(down) & set(self._members(whole, s))) < 2]):
+            with self._expect("serving", "D9", shards=self._well_without(whole, down)):
                 time.sleep(5)
             self._force_directory(down)
             self.rig.await_whole()
@@ -157,6 +202,7 @@ class Operations(Nemesis):
 
     def _force_directory(self, down):
         self.notes["forced"] = manual.force_directory(self.rig)
+        if self.notes["forced"] and manual.is_too_soon(self.rig, self.dice.choice(self.rig.whole["shards"])["id"]): self.notes["too_soon"] = True
         self._hold(2, 4)
         self._restart(down)
         up = lambda s: s and len(s["nodes"]) == len(self.nodes) and all(n["silent"] < 900 for n in s["nodes"])
@@ -208,6 +254,16 @@ class Operations(Nemesis):
         self._go_on_from_a_backup()
         self.rig.stop_everything()
         self._restore()
+
+    def exit_after_a_restore(self):
+        """Programs that were giving up receives are left running. Their cluster is gone, so they must not wait for it. One's handler of uncaught exceptions exits."""
+        self._go_on_from_a_backup()
+        programs = [self.rig.run(mode, self._shard()[0]) for mode in ("restless-bare-exits", "restless-twice-exits")]
+        for program in programs:
+            self._await_ready(program)
+        self.rig.stop_everything()
+        self._restore()
+        self._expect_exit(programs, 80)
 
     def restore_after_growth(self):
         """A node that joined after the backup is started as it is. It may be refused, or exit. In the end it is emptied, and retired."""
