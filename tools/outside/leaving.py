@@ -36,7 +36,7 @@ class Leaving(Nemesis):
         self._leave("bare-exits", "an eviction behind it")
 
     def cut_off_in_mid_take(self):
-        """One program closes and two exit, behind a cut that began while they were giving up receives. The one with no handler may wait for the cut to end."""
+        """One program closes and two exit, behind a cut that began while they were giving up receives. They may wait for the cut to end."""
         self._leave_restless(self.dice.choice(["no network", "no answers"]))
 
     def expire_in_mid_take(self):
@@ -51,8 +51,9 @@ class Leaving(Nemesis):
         self._await_ready(program)
         self._hold(0.5, 1)
         self.rig.kill(*nodes[:2])
-        self.rig.stop(program)
+        self._let_leave(program)
         self._restart(nodes[:2])
+        self.rig.stop(program)
 
     def exit_after_a_full_stop(self):
         """It polls an empty channel, and so has a take under way, but no message."""
@@ -84,12 +85,10 @@ class Leaving(Nemesis):
             time.sleep(LEASE + 3)
             self._mend()
             box.drop()
-        self.rig.ask_to_stop(*programs.values())
-        self.rig.stop(programs["closes"], programs["exits"])
-        time.sleep(5)
+        if trouble in ("no network", "no answers"): self._let_leave(*programs.values())
         self._mend()
         box.drop()
-        self.rig.stop(programs["bare-exits"])
+        self.rig.stop(*programs.values())
 
     def _leave(self, how, trouble):
         self.rig.await_whole()
@@ -113,22 +112,20 @@ class Leaving(Nemesis):
             self._mend()
             box.drop()
             time.sleep(5)
-        if (how, trouble) == ("bare-exits", "no network") and self._holds_out(program):
-            self._mend()
-            box.drop()
-        self.rig.stop(program)
+        if trouble in ("no network", "no answers"): self._let_leave(program)
         self._mend()
         box.drop()
+        self.rig.stop(program)
         if not leader.process: self.rig.start(leader)
 
-    def _holds_out(self, program):
-        """It must exit within a minute, unless it has said that it has at least one message in hand."""
-        self.rig.ask_to_stop(program)
-        self._await(lambda: program.poll() is not None, 60)
-        if program.poll() is not None: return False
-        with open(f"{self.rig.home}/bare-exits{program.life}.log") as log:
-            if not re.search(r"took for nobody: [1-9]\d* in hand", log.read()): raise Stuck(f"program {program.life} has not ended in 60 s")
-        return True
+    def _let_leave(self, *programs):
+        """Each must end within a minute, unless it has said that it has at least one message in hand. That one must end once the fault is mended."""
+        self.rig.ask_to_stop(*programs)
+        self._await(lambda: all(program.poll() is not None for program in programs), 60)
+        for program in (program for program in programs if program.poll() is None):
+            with open(program.log) as log:
+                if not re.search(r"took for nobody: [1-9]\d* in hand", log.read()): raise Stuck(f"program {program.life} has not ended in 60 s")
+            self.notes.setdefault("held_out", []).append(program.life)
 
     def removed_collections(self):
         with self._beside("doomed"), self._beside("remover"):
