@@ -253,6 +253,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [left-out-forgotten](left-out-forgotten.md) | a new coordinator ran cycles beside a left-out copy whose node was silent | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
+| [many-trips](many-trips.md) | on a slow network, a call of many round trips that meets an election takes over 580 ms | **open** |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [new-place](new-place.md) | a shard that had just opened was called a mistake in the program | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
@@ -283,6 +284,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [stray-quick-read](stray-quick-read.md) | one quick read made a program take its own queue for a slow disk | fixed |
 | [undone-map](undone-map.md) | a program whose map was of an undone time was refused for ever | fixed |
+| [unexplained-waits](unexplained-waits.md) | with no fault, a call now and then waits over 5 ms | **not fixed, and has no test** |
 | [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |

@@ -39,7 +39,7 @@ trip early was not tried, since it would shorten the timeout just where the netw
 **Two more.** A voter now sends others to the candidate that it has just voted for, so that their frames are there when it begins to serve. And a program has
 up to three looks at a move under way, where it noticed the end up to a round trip late. `FailoverTripsTest` has a case for each, which fails without it. (At first the spare looks went on holding the object,
 which `SimulationTest` caught at seed 756.) Of 6,000 seeds with plans, 21 are now over 580 ms,
-111 over 540 and none over 690. No block of 200 has more than the 3 that the test allows. By arithmetic one in 170 would, where it was one in 50. The longest are [moves that wait for other moves](queued-moves.md).
+111 over 540 and none over 690. No block of 200 has more than the 3 that the test allows. By arithmetic one in 170 would, where it was one in 50. Those that are over are the open bug [many-trips](many-trips.md).
 
 **Cost.** On a slow network a move is looked at up to three times as often. If a vote is split, frames go to a loser first. A leader that loses its majority within 100 ms of beginning may be sent writes, whose outcome is then unknown rather than refused.
 No change of format.

@@ -6,6 +6,9 @@ import static io.driftwood.simulator.world.World.US;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Tuning;
@@ -15,9 +18,11 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +47,24 @@ class PauseTest {
     void deliveriesAndMovesAddLittleToASlowElection() {
         long[] waitsMs = sortedWaitsMs(200, 20 * MS, 0, true);
         assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
+    }
+
+    /** One of the few calls that those allow to be over, made on purpose. */
+    @Test
+    @KnownBug("many-trips")
+    void aMoveBehindAnotherAddsLittleToo() {
+        for (long seed = 1; seed <= 10; seed++) {
+            try (var scene = new ContentionScene(1, 20 * MS, seed)) {
+                AsyncScope heap = scene.program.client.scope().async();
+                Ref cell = scene.program.cells.getFirst();
+                Objects.requireNonNull(Objects.requireNonNull(scene.cluster.leaderOf(2))
+                                .process())
+                        .pause();
+                var both = CompletableFuture.allOf(
+                        heap.migrate(cell, Place.onShard(2)), heap.migrate(cell, Place.onShard(3)));
+                assertTrue(scene.world.runUntil(both::isDone, 580 * MS), "seed " + seed);
+            }
+        }
     }
 
     private static long[] sortedWaitsMs(int seeds, long latencyNs, int migratePercent, boolean plans) {

@@ -1,0 +1,28 @@
+# many-trips: on a slow network, a call of many round trips that meets an election takes over 580 ms
+
+**Status.** Open. It misses the mark that `PauseTest` sets, and breaks no promise: promise 7 allows a second.
+
+**Found by** the simulator. It is what [slow-failover](slow-failover.md) left.
+
+**How it showed.** With frames of up to 20 ms, plans, and a node paused, 21 seeds of 6,000 had a call that took over 580 ms. None took over 690. `PauseTest` allows 3 in its 200.
+It is the same from run to run, but a change of schedule draws its seeds anew, and by arithmetic one change in 170 then fails it.
+
+**Cause.** No one step. Of the first 3,000 seeds 12 are over, and the slowest call of each was looked up:
+
+| call | seeds |
+|---|---|
+| a migration behind another of the same object | 968, 1943, 2262 |
+| another migration | 800, 2136, 2376, 2392, 2476 |
+| a transaction that publishes a plan | 184, 426 |
+| a read of a plan on several shards | 801, 2783 |
+
+Ten of the twelve had begun 50 to 200 ms before the pause, and ended within 560 ms of it. The frames of 1943 and 2783 were read. A new leader served 380 to 400 ms after the pause.
+The rest was round trips that each needed the last: through the logs for the move, and from shard to shard for the read.
+
+**Fix.** None. [slow-failover](slow-failover.md) has three savings of a trip that were tried, and [queued-moves](queued-moves.md) shortens only queues of three or more: all twelve seeds take as long with it.
+If a move that waits for one other counted as overtaken too, the first three would take 405 to 417 ms. That was tried and not kept, since an older move would then have the last word over a later one.
+A shorter election timeout would help all twelve, and was not tried: it would depose leaders that are only busy.
+
+**Tests.** `PauseTest.aMoveBehindAnotherAddsLittleToo` is expected to fail. It needs no lucky seed: in 300 seeds its scene took 609 to 807 ms, and it tries ten.
+
+**Cost.** None.
