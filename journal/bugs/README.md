@@ -162,7 +162,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
 | [tester-overload-1](tester-overload-1.md) | an overload of costly writes that followed many cheap calls was hardly shed | fixed |
-| [tester-overload-2](tester-overload-2.md) | a network that slows in two steps is taken for an overload | **open** |
+| [tester-overload-2](tester-overload-2.md) | a network that slowed in two steps was taken for an overload | fixed |
 | [tester-placement-1](tester-placement-1.md) | a collection on healthy shards stopped growing while another shard was down | fixed |
 | [tester-programs-1](tester-programs-1.md) | a call of several writes said that it had no effect, when it had some | fixed |
 | [tester-programs-2](tester-programs-2.md) | a record could be taken out of a sealed interface | fixed |
@@ -208,6 +208,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-types-1](tester-types-1.md) | after a loss, a record that had gained a field could no longer read its old objects | fixed |
 | [tester-types-2](tester-types-2.md) | after a loss, a lost field was still read as another, with nobody having vouched | fixed |
 | [tester-types-3](tester-types-3.md) | the first call to meet a line that had been put back could give `WrongTypeException` | fixed |
+| [write-only-overload](write-only-overload.md) | on slow disks, a program that only wrote never came out of an overload | fixed |
 
 ## Found while fixing the others
 
@@ -231,6 +232,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [rivals-move](rivals-move.md) | `migrate` reported success for a move that was called off, if a rival then moved the object | fixed |
 | [several-deadlines](several-deadlines.md) | a call on one key of a collection could take several deadlines | fixed |
+| [risen-rate](risen-rate.md) | a program whose rate rises as the network slows is held to its old rate | **open** |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |

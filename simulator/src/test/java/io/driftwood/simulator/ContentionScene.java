@@ -134,8 +134,12 @@ final class ContentionScene implements AutoCloseable {
             return this;
         }
 
-        Calls atRate(double perSecond) {
+        void once() {
             begin(() -> {});
+        }
+
+        Calls atRate(double perSecond) {
+            once();
             if (!isOver) world.after((long) (random.nextExponential() * SECOND / perSecond), () -> atRate(perSecond));
             return this;
         }

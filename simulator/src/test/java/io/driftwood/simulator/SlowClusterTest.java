@@ -6,6 +6,7 @@ import static io.driftwood.simulator.world.World.US;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.NetworkProfile;
@@ -58,45 +59,91 @@ class SlowClusterTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void mostOfItPassesIfTheNetworkThenBecomesSlowerStill(long seed) {
-        assertTrue(failedAfterTwoSteps(seed) < 2 * 6 * PROBES_PER_SECOND / 10);
-    }
-
-    @Test
-    @KnownBug("tester-overload-2")
-    void allOfIt() {
-        assertEquals(0, failedAfterTwoSteps(1));
-    }
-
-    /** In two seconds, long after the second step. */
-    private static int failedAfterTwoSteps(long seed) {
+    @ParameterizedTest(name = "seed {0}: {1} reads a second, and {2} writes")
+    @CsvSource({"1, 4500, 2250", "2, 4500, 2250", "3, 4500, 2250", "1, 20, 2000", "2, 50, 5000", "1, 4000, 40"})
+    void soItDoesIfTheNetworkThenBecomesSlowerStill(long seed, int reads, int writes) {
         try (var scene = new ContentionScene(CELLS, 200 * US, seed)) {
-            List<Calls> all = probe(scene, 6 * PROBES_PER_SECOND);
+            List<Calls> all = probe(scene, reads, writes);
             slowDown(scene, 30, 0);
             scene.world.runFor(2 * SECOND);
             slowDown(scene, 120, 0);
-            scene.world.runFor(12 * SECOND);
-            int failedAtFirst = failed(all);
-            scene.runFor(2);
-            return failed(all) - failedAtFirst;
+            assertNoneFailsInTheEnd(scene, all);
         }
     }
 
+    @Test
+    @KnownBug("risen-rate")
+    void andIfTheRateDoublesJustThen() {
+        try (var scene = new ContentionScene(CELLS, 200 * US, 1)) {
+            probe(scene, 3 * PROBES_PER_SECOND);
+            slowDown(scene, 30, 0);
+            scene.world.runFor(2 * SECOND);
+            slowDown(scene, 120, 0);
+            assertNoneFailsInTheEnd(scene, probe(scene, 3 * PROBES_PER_SECOND));
+        }
+    }
+
+    /** Promise 20. The shard does 7,000 to 12,000 writes a second on such disks, since only so many may be unanswered. */
+    @ParameterizedTest(name = "slow from the start: {0}")
+    @ValueSource(booleans = {true, false})
+    void aProgramThatOnlyWritesToSlowDisksComesOutOfAnOverload(boolean isSlowAtFirst) {
+        try (var scene = new ContentionScene(1, 200 * US, 1)) {
+            scene.world.allowEvents(Long.MAX_VALUE);
+            Ref cell = scene.program.cells.getFirst();
+            if (isSlowAtFirst) slowDisks(scene, 80);
+            for (int i = 0; i < 20; i++) {
+                scene.await(scene.program.client.scope().async().getLong(cell, 0));
+                scene.world.runFor(20 * MS);
+            }
+            Calls usual = scene.new Calls(heap -> heap.setLong(cell, 0, 1)).atRate(2000);
+            scene.world.runFor(SECOND);
+            slowDisks(scene, 80);
+            scene.world.runFor(2 * SECOND);
+
+            long endNs = scene.world.nowNs() + 7 * SECOND;
+            Calls flood = scene.new Calls(heap -> heap.setLong(cell, 0, 2));
+            for (long ns = 0; ns < 7 * SECOND; ns += SECOND / 18_000) scene.world.after(ns, flood::once);
+            if (!isSlowAtFirst) scene.world.runFor(5 * SECOND);
+            int doneAtFirst = usual.done() + flood.done();
+            long leftNs = endNs - scene.world.nowNs();
+            scene.world.runFor(leftNs);
+            int done = usual.done() + flood.done() - doneAtFirst;
+            assertTrue(done > 0.8 * 7000 * leftNs / SECOND, () -> done + " were done");
+
+            scene.world.runFor(5 * SECOND);
+            int failedAtFirst = failed(List.of(usual));
+            scene.runFor(2);
+            assertEquals(failedAtFirst, failed(List.of(usual)), usual::toString);
+        }
+    }
+
+    private static void assertNoneFailsInTheEnd(ContentionScene scene, List<Calls> all) {
+        scene.world.runFor(12 * SECOND);
+        int failedAtFirst = failed(all);
+        scene.runFor(2);
+        assertEquals(0, failed(all) - failedAtFirst, all::toString);
+    }
+
     private static List<Calls> probe(ContentionScene scene, int perSecond) {
+        return probe(scene, perSecond * 2.0 / 3, perSecond / 3.0);
+    }
+
+    private static List<Calls> probe(ContentionScene scene, double readsPerSecond, double writesPerSecond) {
         scene.world.allowEvents(Long.MAX_VALUE);
         var cells = scene.program.cells;
         List<Calls> all = List.of(
-                scene.new Calls(heap -> heap.getLong(scene.random.pick(cells), 0)).atRate(perSecond * 2.0 / 3),
-                scene.new Calls(heap -> heap.getAndAdd(scene.random.pick(cells), 0, 1)).atRate(perSecond / 3.0));
+                scene.new Calls(heap -> heap.getLong(scene.random.pick(cells), 0)).atRate(readsPerSecond),
+                scene.new Calls(heap -> heap.getAndAdd(scene.random.pick(cells), 0, 1)).atRate(writesPerSecond));
         scene.world.runFor(2 * SECOND);
         return all;
     }
 
     private static void slowDown(ContentionScene scene, long frameMs, long syncMs) {
         scene.net.profile(NetworkProfile.fair(frameMs * MS));
-        if (syncMs == 0) return;
+        if (syncMs > 0) slowDisks(scene, syncMs);
+    }
+
+    private static void slowDisks(ContentionScene scene, long syncMs) {
         for (Machine machine : scene.cluster.machines())
             machine.disk().setLatencyNs(syncMs * MS * 4 / 5, syncMs * MS * 6 / 5);
     }

@@ -49,10 +49,8 @@ final class AdmissionQueue {
     /** A write that takes as long as so many reads has waited for a disk. On a full loop it takes two turns, and a read one. */
     private static final int SLOW_WRITE_READS = 3;
 
-    /** The usual rate is the mean of about so many intervals. The window has room for this multiple of it. */
-    private static final int USUAL_INTERVALS = 8;
-
-    private static final double USUAL_HEADROOM = 1.25;
+    /** Where there are no reads to tell that by, so many pings in a row do. One may slip through a leader that is full. */
+    private static final int PINGS = 4;
 
     private enum State {
         FLOWING,
@@ -64,6 +62,7 @@ final class AdmissionQueue {
     final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
     private final Backlog backlog;
+    private final UsualRate usual = new UsualRate(TARGET_NS);
     private State state = State.FLOWING;
     /** When it left FLOWING. */
     private long sinceNs;
@@ -74,21 +73,18 @@ final class AdmissionQueue {
     private boolean isCrowdedOut;
     private double answersPerNs;
 
-    /** The mean rate while no queue stood. */
-    private double usualPerNs;
-
     /** Its part of {@link Backlog#excess}. */
     private int excess;
 
-    /** The least round trip there has been, and the least lately with the least window. */
-    private long floorNs = Long.MAX_VALUE;
+    /** The least round trips there have been. A read's must not size a window of writes, which may wait for a slow disk. */
+    private long readFloorNs = Long.MAX_VALUE;
 
+    private long writeFloorNs = Long.MAX_VALUE;
+
+    /** The least lately with the least window. */
     private long loadedFloorNs;
 
-    /** As that, but raised only if few requests were under way, so that it holds no queue of the program's own. */
-    private long bareNs;
-
-    /** When more than that were last under way. */
+    /** When more than twice the least window were last under way. */
     private long manyAtNs;
 
     private Interval interval;
@@ -99,13 +95,27 @@ final class AdmissionQueue {
         int answersToNewWork;
         int reads;
         long allReadsNs;
+        long allAnswersNs;
+        long firstAdmittedNs;
         int leastOutstanding;
         long leastReadNs = Long.MAX_VALUE;
         long leastWriteNs = Long.MAX_VALUE;
+        int pings;
+        long longestPingNs;
+
+        /** The number of the one that is unanswered, or 0. */
+        long ping;
+
+        long pingedNs;
 
         Interval(long startNs, int outstanding) {
             this.startNs = startNs;
+            firstAdmittedNs = startNs;
             leastOutstanding = outstanding;
+        }
+
+        boolean hasWrites() {
+            return leastWriteNs != Long.MAX_VALUE;
         }
 
         void noteReads(int count, long roundTripNs) {
@@ -117,6 +127,10 @@ final class AdmissionQueue {
         /** By their mean. A queue of the program's own making, in its loop or at the leader, holds up all but a few. */
         boolean areReadsQuickerThan(long writeNs) {
             return allReadsNs < reads * Math.min(TARGET_NS, writeNs / SLOW_WRITE_READS);
+        }
+
+        boolean arePingsQuickerThan(long writeNs) {
+            return hasWrites() && pings == PINGS && longestPingNs < Math.min(TARGET_NS, writeNs / SLOW_WRITE_READS);
         }
     }
 
@@ -142,7 +156,9 @@ final class AdmissionQueue {
         Request oldest = waiting.peek();
         if (oldest == null) return null;
         long waitedNs = nowNs - oldest.queuedNs;
-        return mustWait(underWay, waitedNs) && waitedNs < oldest.deadlineNs - nowNs ? null : waiting.remove();
+        if (mustWait(underWay, waitedNs) && waitedNs < oldest.deadlineNs - nowNs) return null;
+        oldest.admittedNs = nowNs;
+        return waiting.remove();
     }
 
     /**
@@ -185,7 +201,8 @@ final class AdmissionQueue {
         follow(nowNs);
         if (!hasGrown(nowNs)) return false;
         double part = state == State.SHEDDING ? SHEDDING_PART : GROWN_PART;
-        if (Math.max(waitedNs(nowNs), backlog.crowdedOutNs) <= part * (request.deadlineNs - nowNs)) return false;
+        double mostNs = Math.max((double) usual.harmlessWaitNs(), part * (request.deadlineNs - nowNs));
+        if (Math.max(waitedNs(nowNs), backlog.crowdedOutNs) <= mostNs) return false;
         backlog.overloadedUntilNs = nowNs + CALM_NS;
         return true;
     }
@@ -211,6 +228,10 @@ final class AdmissionQueue {
         recount(underWay);
         if (underWay > 2 * MIN_WINDOW) manyAtNs = nowNs;
         interval.answers += frame.size();
+        // A few large requests fill a session's frames, and then the window's queue is all before the sending.
+        long admittedNs = frame.firstSentNs - frame.unsentNs;
+        interval.allAnswersNs += frame.size() * (nowNs - admittedNs);
+        if (admittedNs - interval.firstAdmittedNs < 0) interval.firstAdmittedNs = admittedNs;
         interval.answersToNewWork += frame.newWork;
         interval.leastOutstanding = Math.min(interval.leastOutstanding, outstanding);
         if (frame.writes) interval.leastWriteNs = Math.min(interval.leastWriteNs, roundTripNs);
@@ -220,7 +241,7 @@ final class AdmissionQueue {
         if (nowNs - interval.startNs < INTERVAL_NS) return;
         // Slow writes may all span an interval. A window that was sized for its reads alone would have no room for
         // them.
-        if (awaitsWrites && interval.leastWriteNs == Long.MAX_VALUE) return;
+        if (awaitsWrites && !interval.hasWrites()) return;
 
         measure(nowNs - interval.startNs);
         // A shard with no queue of its own may be where the work begins that swamps another.
@@ -228,40 +249,56 @@ final class AdmissionQueue {
         if (state == State.FLOWING && (interval.leastOutstanding > window || isSuspect)) {
             enter(State.QUEUEING, nowNs);
             burst = backlog.requests;
-        } else if (state == State.QUEUEING && interval.leastOutstanding < windowFor(floorNs) / 2) {
+        } else if (state == State.QUEUEING && interval.leastOutstanding < windowFor(floorNs()) / 2) {
             enter(State.FLOWING, nowNs);
         }
         interval = new Interval(nowNs, outstanding);
+    }
+
+    /** A3: without a read, a program that only writes could not tell a slow disk from a full leader. */
+    boolean wantsPing(int underWay) {
+        boolean isOwed = interval.reads == 0 && interval.ping == 0 && interval.pings < PINGS;
+        return isOwed && state != State.FLOWING && underWay > 0 && underWay <= 2 * MIN_WINDOW;
+    }
+
+    void pinged(long number, long nowNs) {
+        interval.ping = number;
+        interval.pingedNs = nowNs;
+    }
+
+    /** A reply that is to no frame. */
+    void pingAnswered(long number, long nowNs) {
+        if (interval.ping == 0 || number != interval.ping) return;
+        interval.ping = 0;
+        interval.pings++;
+        interval.longestPingNs = Math.max(interval.longestPingNs, nowNs - interval.pingedNs);
     }
 
     private void measure(long elapsedNs) {
         // One stall says little of what the shard can do, so a rate falls slowly.
         answersPerNs = Math.max((double) interval.answers / elapsedNs, 0.75 * answersPerNs);
         if (state == State.FLOWING && interval.leastOutstanding <= window)
-            usualPerNs += ((double) interval.answers / elapsedNs - usualPerNs) / USUAL_INTERVALS;
+            usual.noteRate((double) interval.answers / elapsedNs);
         isCrowdedOut = CROWDED_ANSWERS * interval.answersToNewWork < interval.answers;
-        long leastNs = interval.leastWriteNs != Long.MAX_VALUE ? interval.leastWriteNs : interval.leastReadNs;
-        floorNs = Math.min(floorNs, leastNs);
+        long leastNs = interval.hasWrites() ? interval.leastWriteNs : interval.leastReadNs;
+        readFloorNs = Math.min(readFloorNs, interval.leastReadNs);
+        writeFloorNs = Math.min(writeFloorNs, interval.leastWriteNs);
         loadedFloorNs = Math.min(loadedFloorNs, leastNs);
         // What is slow with the least window is not of this program's making, and a larger one would get more done. But
         // in an overload it is of all programs' making, unless only writes are slow: one sync serves any number.
         boolean isLeast = state != State.FLOWING && window == MIN_WINDOW;
         boolean areReadsQuick = interval.areReadsQuickerThan(leastNs);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
-        if (isLeast && areReadsQuick) floorNs = leastNs;
-        boolean wereFew = isLeast && manyAtNs - (interval.startNs + elapsedNs - leastNs) < 0;
-        bareNs = wereFew ? leastNs : Math.min(bareNs, leastNs);
-        window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);
-        if (state != State.FLOWING) makeRoomForTheUsualRate(leastNs);
+        // For all of the interval's answers: the last of a long backlog would spoil their mean.
+        boolean wereFew = isLeast && manyAtNs - interval.firstAdmittedNs < 0;
+        if (isLeast && areReadsQuick || wereFew && interval.arePingsQuickerThan(leastNs)) writeFloorNs = leastNs;
+        usual.noteRoundTrip(interval.allAnswersNs / Math.max(1, interval.answers), wereFew);
+        window = windowFor(state == State.QUEUEING ? Math.max(floorNs(), loadedFloorNs) : floorNs());
+        if (state != State.FLOWING) window = usual.widen(window);
     }
 
-    /** Or on a network that has become slow, the window itself would keep an overload going. */
-    private void makeRoomForTheUsualRate(long leastNs) {
-        int wanted = (int) (USUAL_HEADROOM * usualPerNs * bareNs);
-        if (wanted <= window) return;
-        window = wanted;
-        // Either that room only makes a queue, or the network is slower still. The least window will tell which.
-        if (leastNs > 2 * bareNs + TARGET_NS) bareNs = 0;
+    private long floorNs() {
+        return interval.hasWrites() ? writeFloorNs : readFloorNs;
     }
 
     private int windowFor(long roundTripNs) {

@@ -48,6 +48,9 @@ public abstract class Request {
     /** When its latest try joined a session's queue. */
     long queuedNs;
 
+    /** When that try came to be under way, which is later if it was held back (A1). */
+    long admittedNs;
+
     long deadlineNs;
     int retries;
     boolean overdue;

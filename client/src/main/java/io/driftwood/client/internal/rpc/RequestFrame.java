@@ -23,6 +23,9 @@ public final class RequestFrame {
     /** How many of its requests are {@link Request#isNewWork new work}. */
     int newWork;
 
+    /** For how long its first request had waited for room in a frame or on the link. */
+    long unsentNs;
+
     long sentNs;
     public long firstSentNs;
     public long answeredNs;

@@ -141,6 +141,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         (waits ? admission.waiting : queueFor(request)).add(request);
         queuedBytes += request.ops.length();
         request.queuedNs = loop.now();
+        request.admittedNs = loop.now();
         wake();
         return null;
     }
@@ -250,6 +251,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private RequestFrame pack(ArrayDeque<Request> queue, boolean writing) {
         int capacity = Math.min(queue.size(), FRAME_REQUESTS);
         RequestFrame frame = new RequestFrame(++lastNumber, writing, queue == immutableReads, lastWrite, capacity);
+        frame.unsentNs = loop.now() - queue.element().admittedNs;
         int bytes = 0;
         do {
             Request request = queue.remove();
@@ -327,6 +329,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
             else settle(frame, in);
             for (RequestFrame next = firstWrite(); next != null && next.earlyReply != null; next = firstWrite())
                 settle(next, Reader.of(next.earlyReply));
+        } else {
+            admission.pingAnswered(reply.number(), loop.now());
         }
         heard(from);
     }
@@ -489,6 +493,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (isStalled()) admission.stalled(loop.now());
         if (!locator.isSilent()) {
             resend();
+            pingForAdmission();
             if (queued() > 0) sessions.flushSoon(this);
         } else if (!gaveAway && locator.silentNs() > GIVE_AWAY_NS) {
             gaveAway = true;
@@ -497,6 +502,13 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
+    }
+
+    private void pingForAdmission() {
+        Link leader = locator.leader();
+        if (leader == null || !admission.wantsPing(underWay())) return;
+        ping(leader);
+        admission.pinged(lastNumber, loop.now());
     }
 
     /** After a tick: see {@link AdmissionQueue#review}. */

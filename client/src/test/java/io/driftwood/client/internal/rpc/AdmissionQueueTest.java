@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.wire.Reader;
+import java.util.ArrayDeque;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A1: what a queue makes of writes that take far longer than its quickest read. */
 class AdmissionQueueTest {
@@ -50,6 +54,50 @@ class AdmissionQueueTest {
     @Test
     void theRateOfCheapCallsDoesNotSizeTheWindowForCostlyOnes() {
         assertEquals(mostPerTurnForCostlyWrites(1), mostPerTurnForCostlyWrites(30));
+    }
+
+    /** The interval in which the onset's backlog ends has answers of seconds beside quick ones. With few frames, the queue is unsent. */
+    @ParameterizedTest
+    @CsvSource({"2, 10000", "3, 10000", "5, 10000", "2, 32", "3, 32", "5, 32"})
+    void norDoesTheirOwnQueue(int costMs, int mostFrames) {
+        long waitMs = meanWaitMsForCostlyWrites(costMs, mostFrames);
+        assertTrue(waitMs < 600, () -> waitMs + " ms");
+    }
+
+    /** A shard that does a frame at a time is offered twice what it can do, after cheap calls. Of the last 10 s in 20. */
+    private static long meanWaitMsForCostlyWrites(int costMs, long mostFrames) {
+        Backlog backlog = new Backlog(0);
+        AdmissionQueue queue = new AdmissionQueue(backlog, 0);
+        for (long nowNs = MS; nowNs <= 2000 * MS; nowNs += MS)
+            for (int i = 0; i < 10; i++) queue.answered(frame(true, nowNs - MS), 1, true, nowNs);
+        ArrayDeque<RequestFrame> sent = new ArrayDeque<>();
+        LongSummaryStatistics waitsNs = new LongSummaryStatistics();
+        for (long nowNs = 2001 * MS; nowNs <= 22_000 * MS; nowNs += MS) {
+            boolean isDue = nowNs / MS % costMs == 0;
+            for (int i = 0; isDue && i < 2; i++) {
+                Request request = new Dummy();
+                request.isNewWork = true;
+                request.queuedNs = nowNs;
+                request.deadlineNs = nowNs + 5000 * MS;
+                if (!queue.refuses(request, nowNs)) queue.waiting.add(request);
+            }
+            for (Request next; (next = queue.release(sent.size(), nowNs)) != null; ) {
+                RequestFrame frame = new RequestFrame(1, true, false, 0, 1);
+                frame.requests.add(next);
+                frame.newWork = 1;
+                frame.firstSentNs = nowNs;
+                sent.add(frame);
+            }
+            backlog.requests = sent.size() + queue.waiting.size();
+            if (!isDue || sent.isEmpty()) continue;
+            RequestFrame done = sent.remove();
+            long sentNs = Math.max(done.firstSentNs, nowNs - mostFrames * costMs * MS);
+            done.unsentNs = sentNs - done.firstSentNs;
+            done.firstSentNs = sentNs;
+            queue.answered(done, sent.size(), true, nowNs);
+            if (nowNs > 12_000 * MS) waitsNs.accept(nowNs - done.requests.get(0).queuedNs);
+        }
+        return (long) waitsNs.getAverage() / MS;
     }
 
     private static int mostPerTurnForCostlyWrites(int cheapFramesPerMs) {
