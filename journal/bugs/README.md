@@ -209,6 +209,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-types-2](tester-types-2.md) | after a loss, a lost field was still read as another, with nobody having vouched | fixed |
 | [tester-types-3](tester-types-3.md) | the first call to meet a line that had been put back could give `WrongTypeException` | fixed |
 | [write-only-overload](write-only-overload.md) | on slow disks, a program that only wrote never came out of an overload | fixed |
+| [busy-sender](busy-sender.md) | beside thousands of its own sends, a program's other calls wait for half their deadline | **open** |
 
 ## Found while fixing the others
 
