@@ -7,7 +7,7 @@
 **How it showed.** With frames of up to 20 ms, plans, and a node paused, 21 seeds of 6,000 had a call that took over 580 ms. None took over 690. `PauseTest` allows 3 in its 200.
 It is the same from run to run, but a change of schedule draws its seeds anew, and by arithmetic one change in 170 then fails it.
 
-**Cause.** No one step. Of the first 3,000 seeds 12 are over, and the slowest call of each was looked up:
+**Cause.** No one step. At `003b0fd3`, 12 of the first 3,000 seeds were over, and the slowest call of each was looked up:
 
 | call | seeds |
 |---|---|
@@ -19,7 +19,7 @@ It is the same from run to run, but a change of schedule draws its seeds anew, a
 Ten of the twelve had begun 50 to 200 ms before the pause, and ended within 560 ms of it. The frames of 1943 and 2783 were read. A new leader served 380 to 400 ms after the pause.
 The rest was round trips that each needed the last: through the logs for the move, and from shard to shard for the read.
 
-**Fix.** None. [slow-failover](slow-failover.md) has three savings of a trip that were tried, and [queued-moves](queued-moves.md) shortens only queues of three or more: all twelve seeds take as long with it.
+**Fix.** None. [slow-failover](slow-failover.md) has three savings of a trip that were tried, and what was tried for [queued-moves](queued-moves.md) shortened only queues of three or more: all twelve seeds took as long with it.
 If a move that waits for one other counted as overtaken too, the first three would take 405 to 417 ms. That was tried and not kept, since an older move would then have the last word over a later one.
 A shorter election timeout would help all twelve, and was not tried: it would depose leaders that are only busy.
 
