@@ -30,7 +30,8 @@ class BusySenderTest {
             AsyncScope held = scene.program.client.scope().async();
             Ref cell = scene.program.cells.getFirst();
             Ref channel = scene.await(held.openChannel(Place.onShard(1), 1_000_000));
-            scene.new Calls(heap -> sends ? heap.send(channel, new byte[0]) : heap.setLong(cell, 0, 1)).by(IN_FLIGHT, 0);
+            scene.new Calls(heap -> sends ? heap.send(channel, new byte[0]) : heap.setLong(cell, 0, 1))
+                    .by(IN_FLIGHT, 0);
             Calls reads = scene.new Calls(heap -> heap.getLong(cell, 0)).atRate(10);
             scene.runFor(4);
             assertTrue(reads.percentileMs(50) < 500, reads::toString);
