@@ -238,8 +238,9 @@ public final class PlacementPlanner {
         if (!directory.isAtRest()) return;
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
-        if (size > wanted && 2 * directory.mostOnOneHost() >= size && model.usableHosts() >= REPLICATION_FACTOR)
-            model.remove(directory, directory.mostCrowded());
+        boolean isCrowded = 2 * directory.mostOnOneHost() >= size && model.usableHosts() >= REPLICATION_FACTOR;
+        // A forced recovery takes every survivor, former members too.
+        if (size > DIRECTORY_MEMBERS || (size > wanted && isCrowded)) model.remove(directory, directory.mostCrowded());
         if (size >= wanted) return;
         NodeModel target = model.usable.stream()
                 .filter(node -> !directory.members.contains(node))

@@ -137,6 +137,14 @@ class PlacementPlannerTest {
         assertEquals(4, model.settle().map.directory().length);
     }
 
+    /** A forced recovery takes every survivor, former members too. */
+    @Test
+    void aDirectoryOfMoreThanFiveShrinks() {
+        ObedientCluster model = new ObedientCluster();
+        model.map = new ClusterMap(1, 1, List.of(), new int[] {1, 2, 3, 4, 5, 6, 7}, List.of(), 0);
+        assertEquals(5, model.join(8).settle().map.directory().length);
+    }
+
     @Test
     void aGrowingHeapGetsMoreShardsWithinTheNodesMemory() {
         ObedientCluster model = new ObedientCluster();
