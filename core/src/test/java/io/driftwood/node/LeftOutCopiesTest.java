@@ -88,6 +88,28 @@ class LeftOutCopiesTest {
         assertTrue(cluster.command(AdminCommand.FORGET, keeper + " force").ok());
     }
 
+    @Test
+    void statusDoesNotSayThatCyclesGoOn() {
+        leaveOut();
+        String problems = cluster.status().problems().toString();
+        assertFalse(problems.contains("Cycles are going on") || problems.contains("A cycle has begun"), problems);
+    }
+
+    @Test
+    void aNewCoordinatorDoesNotForgetItsNodeBeforeThatCouldReport() {
+        leaveOut();
+        String keeper = keepers.getFirst();
+        assertTrue(cluster.command(AdminCommand.DRAIN, keeper).ok());
+        cluster.run(20_000 * MS);
+        String old = cluster.coordinator();
+        NODES.stream().filter(node -> !node.equals(keeper)).forEach(node -> cluster.cut(node, keeper));
+        cluster.kill(old);
+        cluster.await("a new coordinator", () -> !old.equals(cluster.coordinator()));
+        cluster.run(500 * MS);
+        TestCluster.Answer answer = cluster.command(AdminCommand.FORGET, keeper + " force");
+        assertTrue(!answer.ok() && answer.text().contains(AdminCommand.TOO_SOON), answer.text());
+    }
+
     /** It has nothing that the shard lacks, and can learn that from any member. */
     @Test
     void aCopyThatCannotReachTheLeaderHoldsUpNoCycle() {

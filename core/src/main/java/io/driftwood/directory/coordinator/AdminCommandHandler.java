@@ -133,6 +133,11 @@ final class AdminCommandHandler {
             request.refuse("Node " + id + " is running, and would join again. Drain it and stop it first.");
             return;
         }
+        // A node that is running may only have yet to find this coordinator.
+        if (liveness.report(id) == null && !liveness.isComplete()) {
+            request.refuse("Node " + id + " has not " + AdminCommand.TOO_SOON);
+            return;
+        }
         // Checked within the edit, because the map that it is applied to may be newer than the one here.
         UnaryOperator<ClusterMap> forget = map -> (request.isForced()
                         ? liveness.isNeeded(id, map)

@@ -261,7 +261,11 @@ public final class Coordinator {
                 state.cycles(),
                 cycle(),
                 new CycleProgress(
-                        state.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
+                        state.boundary(),
+                        lastCompleted,
+                        unfinished,
+                        (clock.getAsLong() - completedAtNs) / 1_000_000,
+                        editor.mayLackShards()),
                 shortages,
                 leases.list(),
                 leases.hasFullToken());
