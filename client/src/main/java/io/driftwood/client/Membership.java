@@ -94,6 +94,7 @@ final class Membership {
         engine.isClientClosed = () -> closed;
         if (options.rejoins && connection.hasOwnLoop()) engine.onExpiry = this::expired;
         current = joinedAs(connection, rejoins, options);
+        if (connection.hasOwnLoop()) new ReplacementCheck(connection, options).start();
     }
 
     private static Joined joinedAs(Connection connection, int rejoins, Options options) {

@@ -192,6 +192,26 @@ class ProgramAsWitnessTest {
     }
 
     @Test
+    @KnownBug("roll-call-wait")
+    void itHoldsUpNoCallToARestartedShard() {
+        assertEquals(3L, readDuringARollCall());
+    }
+
+    @Test
+    void theRefusalMeanwhileNamesTheGroupThatIsAwaited() {
+        String refusal = readDuringARollCall().toString();
+        assertTrue(refusal.contains("must first hear from the directory"), refusal);
+    }
+
+    private Object readDuringARollCall() {
+        AsyncScope old = connect(host, options -> options.deadline(Duration.ofSeconds(1)));
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(3)));
+        keepFromTheDirectory();
+        cutThePower(cluster.machines());
+        return failureOf(old.getLong(counter, 0));
+    }
+
+    @Test
     void aProgramThatIsYoungerThanTheRestartWaitsForNoOtherGroup() {
         connect(net.addHost("first", Link.Role.PROGRAM));
         cutThePower(cluster.machines());
@@ -499,10 +519,10 @@ class ProgramAsWitnessTest {
         return connect(on, options -> options.lease(lease));
     }
 
-    private AsyncScope connect(SimulatedHost on, UnaryOperator<Options> withLease) {
+    private AsyncScope connect(SimulatedHost on, UnaryOperator<Options> adjust) {
         assertTrue(world.runUntil(() -> cluster.openShards().length >= 3, 10 * SECOND));
         SimulatedProcess process = on.start(random.split());
-        Options options = withLease.apply(Options.seeds(cluster.seeds())).deadline(Duration.ofSeconds(20));
+        Options options = adjust.apply(Options.seeds(cluster.seeds()).deadline(Duration.ofSeconds(20)));
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         return await(embedded.connected()).scope().async();

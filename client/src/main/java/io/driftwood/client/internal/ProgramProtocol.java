@@ -180,6 +180,16 @@ public final class ProgramProtocol implements Actor {
         if (isRunning()) maps.askForAnyVersion(address);
     }
 
+    /** Whether a node of another cluster has answered. */
+    public boolean hasMetAnotherCluster() {
+        return maps.hasMetAnother();
+    }
+
+    /** Refusals say so, until its own coordinator answers. It changes nothing else. */
+    public void foundAnotherClusterAt(String address) {
+        sessions.setReplacedNode(address);
+    }
+
     /** See {@link ClusterMapCache#isShutOutBy}. */
     public boolean isShutOutBy(List<String> addresses) {
         return maps.isShutOutBy(addresses);
@@ -345,6 +355,7 @@ public final class ProgramProtocol implements Actor {
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
+                sessions.setReplacedNode(null);
                 if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
                 RenewedMessage renewed = RenewedMessage.read(in);
                 sessions.shortages.update(renewed.shortages());

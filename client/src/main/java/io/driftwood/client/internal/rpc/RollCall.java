@@ -11,6 +11,7 @@ import io.driftwood.wire.message.RestartedMessage;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * F8. A shard that has been through a full restart may have gone back in time, with all the rest. It may still have all
@@ -81,6 +82,14 @@ public final class RollCall {
         if (held.isEmpty()) return;
         awaited.clear(group);
         if (awaited.isEmpty()) end();
+    }
+
+    /** The groups for whose answers calls to the shard are waiting, in words; or nothing. */
+    String awaitedFor(int shard) {
+        if (!held.containsKey(shard)) return "";
+        return awaited.stream()
+                .mapToObj(group -> group == Refs.DIRECTORY ? "the directory" : "shard " + group)
+                .collect(Collectors.joining(", "));
     }
 
     private void end() {

@@ -554,8 +554,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             remove(frame);
             for (SessionListener listener : listeners) listener.resolved(frame);
         }
-        CallFailure failure = CallFailure.refused("shard " + shard
-                + (locator.isSilent() ? " is out of reach" : " is too slow") + sessions.shortages.whyStalled(shard));
+        CallFailure failure = CallFailure.refused(sessions.whyUnanswered(shard, locator.isSilent()));
         for (Request request : refused) sessions.handler().fail(request, failure);
         // A long queue is gone through less often.
         long soonestNs = nowNs + 1000L * queued();

@@ -38,6 +38,7 @@ public final class ShardSessions {
     private final Set<Link> broken = new LinkedHashSet<>();
     private final Set<Link> rerouted = new LinkedHashSet<>();
     private @Nullable OutcomeHandler handler;
+    private @Nullable String replacedNode;
     private boolean ticking;
     private boolean inTurn;
     private long lookedNs;
@@ -82,6 +83,21 @@ public final class ShardSessions {
 
     OutcomeHandler handler() {
         return Objects.requireNonNull(handler);
+    }
+
+    /** See {@link io.driftwood.client.internal.ProgramProtocol#foundAnotherClusterAt}. */
+    public void setReplacedNode(@Nullable String address) {
+        replacedNode = address;
+    }
+
+    String whyUnanswered(int shard, boolean isSilent) {
+        String awaited = rollCall.awaitedFor(shard);
+        if (!awaited.isEmpty())
+            return "shard " + shard + " has restarted, and the program must first hear from " + awaited;
+        String why = "shard " + shard + (isSilent ? " is out of reach" : " is too slow");
+        if (!isSilent || replacedNode == null) return why + shortages.whyStalled(shard);
+        return why + ", and the node at " + replacedNode
+                + " is now of another cluster. If the program's own was replaced or restored, connect anew";
     }
 
     /** Whether one more request would seldom cost a packet. */
