@@ -7,6 +7,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
 import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -506,7 +507,7 @@ final class Interpreter {
         int patienceMs = in.u16();
         if (!first) throw new RequestFailure("a prepare must begin its request");
         state.participant.prepare(id, home, patienceMs);
-        for (int left = in.count(9); left > 0; left--) state.participant.lock(operands.target(in), in.bool());
+        for (int left = in.count(9); left > 0; left--) state.participant.lock(operands.target(in), LockMode.read(in));
     }
 
     /** Being alone, it cannot be followed by a failure, and so needs no undoing. */

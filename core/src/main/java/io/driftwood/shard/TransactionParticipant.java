@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.LockMode;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -38,7 +39,12 @@ final class TransactionParticipant {
         mutator.onRollback(() -> locks.release(id));
     }
 
-    void lock(long ref, boolean isExclusive) {
+    void lock(long ref, LockMode mode) {
+        if (mode == LockMode.TO_UNLINK) mutator.withHalfOverdraft(() -> lock(ref, true));
+        else lock(ref, mode == LockMode.EXCLUSIVE);
+    }
+
+    private void lock(long ref, boolean isExclusive) {
         int slot = mutator.readable(ref);
         if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE)
             throw new RequestFailure("a channel can take part in a transaction only at its home shard");

@@ -211,7 +211,7 @@ final class HostileRequests {
         out.i32(count);
         for (; count > 0; count--) {
             target = isWild() ? anyRef() : existing(type -> type <= ObjectLayout.MAX_USER_TYPE);
-            out.i64(target).bool(random.nextInt(3) > 0);
+            out.i64(target).u8(random.nextInt(3)); // A LockMode, or a claim's bool.
         }
     }
 

@@ -44,6 +44,7 @@ final class ModelState {
 
     private final BitSet liveSlots = new BitSet();
     boolean isPuttingBack;
+    boolean isLockingToUnlink;
     private boolean isCallingOff;
     long departures;
     long clockMs;
@@ -147,7 +148,11 @@ final class ModelState {
 
     private void charge(int more) {
         if (more > 0
-                && bytes + more > limitBytes + (isPuttingBack ? limitBytes / 16 : isCallingOff ? limitBytes / 32 : 0))
+                && bytes + more
+                        > limitBytes
+                                + (isPuttingBack
+                                        ? limitBytes / 16
+                                        : isCallingOff || isLockingToUnlink ? limitBytes / 32 : 0))
             throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }

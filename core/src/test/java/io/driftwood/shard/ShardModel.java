@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -535,8 +536,17 @@ final class ShardModel {
     private Writer prepare(boolean first, long transaction, int home) {
         in.u16();
         require(first && home == Rig.OTHER_SHARD && state.prepared.putIfAbsent(transaction, own) == null);
-        for (int left = in.count(9); left > 0; left--) lock(target(), in.bool());
+        for (int left = in.count(9); left > 0; left--) lock(target(), LockMode.read(in));
         return out;
+    }
+
+    private void lock(long ref, LockMode mode) {
+        state.isLockingToUnlink = mode == LockMode.TO_UNLINK;
+        try {
+            lock(ref, mode != LockMode.SHARED);
+        } finally {
+            state.isLockingToUnlink = false;
+        }
     }
 
     private void lock(long ref, boolean isExclusive) {

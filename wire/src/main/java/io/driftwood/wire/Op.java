@@ -124,7 +124,7 @@ public enum Op implements Coded {
     /** {@code blank:i64 image ->}. Has the shard deliver a small image, which may hold names, to another shard's blank (X1). */
     POST(36, Access.WRITES),
     /**
-     * {@code transaction:i64 home:u16 patienceMs:u16 count:i32 (target exclusive:bool)... ->}. It must come first. It takes
+     * {@code transaction:i64 home:u16 patienceMs:u16 count:i32 (target mode:u8)... ->}. It must come first. It takes
      * locks, and what the rest of the request writes to those objects is undone unless the transaction commits (X5).
      */
     PREPARE(37, Access.WRITES),

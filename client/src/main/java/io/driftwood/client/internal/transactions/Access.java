@@ -36,6 +36,11 @@ public sealed interface Access {
         return Refs.NULL;
     }
 
+    /** Whether it clears a reference, an entry or a named root. */
+    default boolean unlinks() {
+        return (this instanceof SetRef || this instanceof PutEntry || this instanceof SetRoot) && stored() == Refs.NULL;
+    }
+
     /** The least that it adds to a request. */
     default int minBytes() {
         return Long.BYTES;

@@ -8,6 +8,7 @@ import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.Request.Use;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.LockMode;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
@@ -282,15 +283,20 @@ final class CommitPlan implements LongUnaryOperator {
             Map<Long, Boolean> locks = locks(accesses);
             request.op(Op.PREPARE);
             request.ops.i64(number).u16(home).u16(patienceMs).i32(locks.size());
+            LockMode toWrite = unlinksAndMakesNothing() ? LockMode.TO_UNLINK : LockMode.EXCLUSIVE;
             locks.forEach((object, isExclusive) -> {
                 request.ref(object, Use.TARGET);
-                request.ops.bool(isExclusive);
+                request.ops.code(isExclusive ? toWrite : LockMode.SHARED);
             });
             if (hasTurn) request.op(Op.IGNORE_CLAIMS);
         }
         for (Access access : accesses) access.addTo(request, this);
         for (int name = 0; name < shards.length; name++)
             if (shards[name] == shard) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
+    }
+
+    private boolean unlinksAndMakesNothing() {
+        return changes.created().isEmpty() && changes.writes().stream().anyMatch(Access::unlinks);
     }
 
     /** For each object, whether its lock is exclusive. */
