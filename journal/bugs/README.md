@@ -210,6 +210,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-types-3](tester-types-3.md) | the first call to meet a line that had been put back could give `WrongTypeException` | fixed |
 | [write-only-overload](write-only-overload.md) | on slow disks, a program that only wrote never came out of an overload | fixed |
 | [busy-sender](busy-sender.md) | beside thousands of its own sends, a program's other calls wait for half their deadline | **open** |
+| [six-member-directory](six-member-directory.md) | a directory that had been forced on kept six members | fixed |
+| [cycles-said-to-go-on](cycles-said-to-go-on.md) | `status` said that cycles were going on without some shards, while none could run | fixed |
+| [silent-restore](silent-restore.md) | a program that was left running through a restore was never told why it was refused | fixed |
+| [forgotten-too-soon](forgotten-too-soon.md) | a new coordinator would forget a node that was running | fixed |
+| [unlinking-when-full](unlinking-when-full.md) | on a full heap, a key of a map with an index could not be removed | fixed |
+| [roll-call-wait](roll-call-wait.md) | after a shard's full restart, calls to it wait 2 s for another group that is down | **open** |
 
 ## Found while fixing the others
 
