@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** An engine and the loop that runs it: our own thread and sockets, or the loop of whoever embeds the client. */
 final class Connection {
-    private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
+    private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
 
     final Engine engine;
     private final @Nullable EventLoop ownLoop;

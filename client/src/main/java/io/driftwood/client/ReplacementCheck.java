@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * none, one node at a time. It runs on the program's loop.
  */
 final class ReplacementCheck {
-    private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ReplacementCheck.class);
     private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Connection connection;
