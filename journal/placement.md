@@ -57,6 +57,11 @@ changed. A shard's limit has a cap of 3 GiB. When all of a node's shards near th
 *every* node gets another shard. Growing only the full one was rejected: its trio would soon hold two more members than
 the others, and balancing would copy full shards to nodes that were about to grow as well.
 
+Leaders are evened by their number, not by how full they are. So after a fault a node can come to lead only full shards, and then every node gets another, though many are empty.
+With a cap of 400 KB, a cluster went from 10 shards to 35, of which 25 stayed empty. So does the planner alone, with five nodes that die and return in turn fifty times, and ten full shards.
+It stops once a node's share is more shards than are full. To ignore a node that leads less than its share changed nothing. Not to grow while there are empty shards was rejected: a program
+that places objects on that node would then be refused, with memory to spare.
+
 ## The coordinator's load
 
 Heartbeats are never logged. They come four times a second up to 64 nodes, and more slowly beyond, so that the
