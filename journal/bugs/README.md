@@ -237,7 +237,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
 | [recover-too-soon](recover-too-soon.md) | `recover SHARD` failed if it came just after the directory had been forced | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
-| [rivals-move](rivals-move.md) | `migrate` reported success for a move that was called off, if a rival then moved the object | fixed |
+| [rivals-move](rivals-move.md) | `migrate` can report success for a move that was called off, if a rival then moves the object | **open** |
 | [several-deadlines](several-deadlines.md) | a call on one key of a collection could take several deadlines | fixed |
 | [risen-rate](risen-rate.md) | a program whose rate rises as the network slows is held to its old rate | **open** |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |

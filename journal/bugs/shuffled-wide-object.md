@@ -29,4 +29,4 @@ On three processes with 2.4 million objects, two programs each shuffled an objec
 | before | 16 | 1 | 289 | 0 | 1.8 s |
 | after | 12 | 11 | 159 | 0 | 1.2 s |
 
-**Cost.** Such a program's writes to that shard, small ones too, wait for the collector: up to 1.5 s, and then for the client's next try. That is against promise 5. Other programs do not wait. No format changes.
+**Cost.** Such a program's writes to that shard, small ones too, wait for the collector: up to 1.5 s, and then for the client's next try. That is against promise 5. Other programs wait only for objects that its transactions have locked, which a tester saw take 1.4 s. Its own transactions over several shards may be refused. No format changes.

@@ -246,10 +246,7 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().exists(id));
     }
 
-    /**
-     * Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. If another
-     * caller moves it elsewhere before this one has seen it arrive, it is moved again, and the outcome is that of the second try.
-     */
+    /** Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. */
     public void migrate(Ref object, Place destination) {
         engine.await(blocking().migrate(object, destination));
     }

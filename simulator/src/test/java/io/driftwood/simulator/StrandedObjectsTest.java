@@ -82,23 +82,47 @@ class StrandedObjectsTest {
                 0, requireNonNull(requireNonNull(cluster.leaderOf(2)).shard(2)).objects().length);
     }
 
-    /** The mover does not see the moment between the two moves. */
     @Test
     void norDoesARivalsMoveElsewherePassForIt() {
-        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
-        await(scope.setRoot("moved", object));
+        Ref object = await(scope.allocate(Place.onShard(3), Draft.of().longs(0)));
+        await(scope.migrate(object, Place.onShard(1)));
+        world.runFor(SECOND);
         var _ = net.drop(frame -> frame.type() == MessageType.MOVE && frame.group() == 2);
+        assertInstanceOf(RefusedException.class, outcomeBesideARival(object));
+    }
+
+    @Test
+    @KnownBug("rivals-move")
+    void evenIfItIsTheObjectsFirst() {
+        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
+        var _ = net.drop(frame -> frame.type() == MessageType.MOVE && frame.group() == 2);
+        assertInstanceOf(RefusedException.class, outcomeBesideARival(object));
+    }
+
+    /** To the mover this looks just like the last. */
+    @Test
+    void aMoveThatARivalFollowsHasSucceededAndIsNotRepeated() {
+        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
+        long untilNs = world.nowNs() + SECOND;
+        var _ = net.drop(frame -> frame.type() == MessageType.MOVE && world.nowNs() < untilNs);
+        assertNull(outcomeBesideARival(object));
+    }
+
+    /** Asks for a move to shard 2. The mover sees nothing of its end until a rival has moved the object to shard 3. */
+    private @Nullable Throwable outcomeBesideARival(Ref object) {
+        await(scope.setRoot("moved", object));
         CompletableFuture<Void> move = scope.migrate(object, Place.onShard(2));
         world.runFor(500 * MS);
         Runnable heal = net.drop(frame -> frame.from() == mover);
         AsyncScope rival = connect("rival");
         await(rival.migrate(requireNonNull(await(rival.getRoot("moved"))), Place.onShard(3)));
+        world.runFor(500 * MS);
         heal.run();
 
         Throwable failure = failure(move);
         if (failure instanceof OutcomeUnknownException unknown) failure = failure(unknown.outcome());
-        assertInstanceOf(RefusedException.class, failure);
         assertEquals(3, await(scope.locate(object)).shard());
+        return failure;
     }
 
     @Test

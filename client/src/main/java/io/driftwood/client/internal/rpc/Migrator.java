@@ -66,7 +66,6 @@ public final class Migrator {
         private final long home;
         private final Caller<Void> caller;
         private int destination;
-        private boolean isRepeat;
         private final Set<ObjectProbe> looks = new LinkedHashSet<>();
         private long lookedNs;
         private long gapNs = MS;
@@ -123,11 +122,11 @@ public final class Migrator {
                     }
                     stopWatching();
                     if (presence == Presence.FORWARDED) forwarding.put(home, next);
-                    if (presence == Presence.HERE) caller.failed(whyItStayed());
-                    else if (presence == Presence.FORWARDED && Refs.shard(next) == destination) caller.done(null);
-                    // The forwarder goes once the object's home points past it.
-                    else if (presence == Presence.GONE && source != home) watch(home);
-                    else repeat();
+                    // T4: only a home's forwarder is ever changed. Any other leads to where the object went from there.
+                    boolean isRivals =
+                            presence == Presence.FORWARDED && source != home && Refs.shard(next) != destination;
+                    if (presence == Presence.HERE || isRivals) caller.failed(whyItStayed());
+                    else caller.done(null);
                 }
 
                 @Override
@@ -147,14 +146,6 @@ public final class Migrator {
             dispatcher.submit(probe, loop.now() + FOR_EVER_NS, delayNs);
         }
 
-        /** It has gone elsewhere. Between two looks this move may have been called off, and another's have begun. */
-        private void repeat() {
-            Move again = new Move(home, caller);
-            again.isRepeat = true;
-            again.goTo(destination);
-            dispatcher.submit(again, deadlineNs);
-        }
-
         /** T1: a look that waited for a shard which had fallen silent would hold the object after the call has ended. */
         private void stopWatching() {
             List<ObjectProbe> rest = List.copyOf(looks);
@@ -167,7 +158,7 @@ public final class Migrator {
 
         @Override
         protected void onFailure(CallFailure failure) {
-            caller.failed(isRepeat ? failure.afterSending() : failure);
+            caller.failed(failure);
         }
 
         @Override
