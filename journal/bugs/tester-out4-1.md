@@ -18,7 +18,8 @@ The objects are still lost if:
 
 - the successor has not asked within 5 s, as after a long cut or pause, or has not learnt by then what an unanswered take found;
 - the coordinator changes in that time, since the next one keeps nothing;
-- some program is expired early to make room, which ends the wait for all; or expiries have followed one another for 10 s, after which a cycle must be swept that keeps nothing.
+- some program is expired early to make room, which ends the wait for all;
+- an earlier expiry was over 10 s ago, and every cycle since has lacked some program, as when expiries follow one another or one program stays silent ([crash-loop-cycles](crash-loop-cycles.md)).
 
 No protocol saves them after a long cut. Take any, and a run in which it hands such a message to a receive. Cut the program off just before the hand-over. In run A the hand-over happens, and the program then dies. In run B the receive is given up an instant
 earlier, and the program lives. Until it is heard again the cluster sees the same in both. In A the object is garbage once the program has expired, and must go at some time. So it goes in B too, if the cut lasts until then.

@@ -96,6 +96,19 @@ class ExpiredConsumersFuzzTest {
         }
     }
 
+    /** Each dies while the last is being kept, so the first cycle that keeps nothing lacks it. */
+    @Test
+    void andThoughProgramsDieAllTheTime() {
+        try (Run run = new Run(1)) {
+            for (int i = 0; i < 4; i++) run.dieAndWait();
+            for (int i = 0; i < 4; i++) {
+                long before = run.cluster.fullCycles();
+                run.dieAndWait();
+                assertTrue(run.cluster.fullCycles() > before);
+            }
+        }
+    }
+
     private record Program(
             SimulatedHost host,
             SimulatedProcess process,
@@ -201,6 +214,13 @@ class ExpiredConsumersFuzzTest {
         void evict(Program program) {
             operator.ask(AdminCommand.EVICT, String.valueOf(program.heap.programId()));
             await(program.expiry);
+        }
+
+        void dieAndWait() {
+            Program program = connect();
+            program.process.pause();
+            assertTrue(world.runUntil(() -> cluster.hasExpired(program.heap.programId()), 20 * SECOND));
+            world.runFor(2 * SECOND);
         }
 
         private Program succeed(Program expired) {

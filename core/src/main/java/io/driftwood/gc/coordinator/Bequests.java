@@ -12,7 +12,7 @@ final class Bequests {
     /** Long enough to hear of an expiry, join again, and ask a shard that is having an election. */
     static final long KEEP_NS = 5_000_000_000L;
 
-    /** However many expire, one after another, a cycle must then end without any before more are kept. */
+    /** However many expire, one after another, a cycle that lacks no program must then end before more are kept. */
     private static final long MAX_SPELL_NS = 2 * KEEP_NS;
 
     private final TreeSet<Integer> programs = new TreeSet<>();
@@ -28,7 +28,7 @@ final class Bequests {
         untilNs = nowNs + Math.min(KEEP_NS, spellEndNs - nowNs);
     }
 
-    /** A cycle has been swept that began while there were none. */
+    /** A cycle has been swept that lacked no program, silent or expired. */
     void endSpell() {
         if (programs.isEmpty()) isInSpell = false;
     }
@@ -39,10 +39,6 @@ final class Bequests {
 
     void clear() {
         programs.clear();
-    }
-
-    boolean isEmpty() {
-        return programs.isEmpty();
     }
 
     boolean contains(int program) {

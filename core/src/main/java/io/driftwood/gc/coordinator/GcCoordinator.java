@@ -49,7 +49,6 @@ public final class GcCoordinator {
     /** Shards are being opened, or a cycle's number committed. */
     private boolean isPreparing;
 
-    private boolean beganWithNoBequests;
     private boolean isStopped;
 
     public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
@@ -200,7 +199,6 @@ public final class GcCoordinator {
             boundary = new OutageBoundary(DirectoryView.NEW_BOUNDARY, absentShards, absentPrograms);
         }
         isPreparing = true;
-        beganWithNoBequests = bequests.isEmpty();
         pacer.begun();
         begunAtNs = loop.nanoTime();
         long highestSeen = tracker.latest(directory.openShards()).stream()
@@ -247,7 +245,9 @@ public final class GcCoordinator {
         cycle = null;
         if (boundary.id() != latestCycle) {
             directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);
-            if (beganWithNoBequests) bequests.endSpell();
+            // Q5: not if it lacked a silent program. In a crash loop, that one's expiry would always begin another
+            // spell.
+            if (boundary.absentPrograms().length == 0) bequests.endSpell();
         }
         rest();
     }
