@@ -217,6 +217,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [unlinking-when-full](unlinking-when-full.md) | on a full heap, a key of a map with an index could not be removed | fixed |
 | [roll-call-wait](roll-call-wait.md) | after a shard's full restart, calls to it wait 2 s for another group that is down | **open** |
 | [crash-loop-cycles](crash-loop-cycles.md) | a program that died again and again stopped complete cycles | fixed |
+| [slow-search-after-loss](slow-search-after-loss.md) | after one forced recovery, long searches of an index in a transaction were refused for good | fixed |
 
 ## Found while fixing the others
 

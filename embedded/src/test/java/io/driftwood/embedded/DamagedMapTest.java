@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.Draft;
@@ -210,6 +211,22 @@ class DamagedMapTest {
             map.put(tx, 7L, new Value(7));
             assertEquals(3, map.find(tx, BY_TENS, 0L).toList().size());
         });
+    }
+
+    @Test
+    void aSearchChecksALeafsEntriesAllAtOnce() {
+        Program program = new Program();
+        TypedScope scope = program.scope;
+        var map = HeapSortedMap.open(program.schema, name, Long.class, Value.class, BY_TENS);
+        int entries = 50;
+        for (long key = 0; key < entries; key++) map.put(scope, key, new Value(0));
+        Iterator<HeapEntry<Long, Value>> found = map.find(scope, BY_TENS, 0L).iterator();
+        found.next();
+        // Whatever was asked before this call has been sent by its end.
+        map.get(scope, 0L);
+        long before = program.schema.heap().packetsSent();
+        for (long key = 1; key < entries; key++) assertEquals(key, found.next().key());
+        assertTrue(program.schema.heap().packetsSent() - before < entries - 1);
     }
 
     /** It has the first 56 keys, and the second leaf has the upper part of those too. */

@@ -41,19 +41,30 @@ final class Damage {
                 .whenComplete((sound, failure) -> scope.close());
     }
 
+    /** Whether an entry of an index is missing from its map, in a cluster that has had a loss. It may only have changed since. */
+    static CompletableFuture<Boolean> isSuspect(BTree map, Scan.Item item) {
+        if (!map.schema.heap().hasHadLoss()) return CompletableFuture.completedFuture(false);
+        Ref indexed = Objects.requireNonNull(item.value()).ref();
+        TypedScope scope = map.scopeFor(item.source());
+        return CompletableFuture.completedFuture(new Source(scope))
+                .thenCompose(source -> map.lookUp(source, keyInMap(item.key()), null))
+                .thenApply(found -> !Objects.equals(indexed, found.value()))
+                .whenComplete((isSuspect, failure) -> scope.close());
+    }
+
     /** Fails if an index has an entry that its map has not, since no write to the map would ever remove that. */
     static void ruleOutInIndex(BTree map, BTree index, Scan.Item item) {
-        byte[] key = item.key();
-        byte[] inMap = Arrays.copyOfRange(key, Index.inMapAt(key), key.length - Short.BYTES);
         try (TypedScope scope = map.scopeFor(item.source())) {
-            if (Objects.equals(Objects.requireNonNull(item.value()).ref(), valueOf(map, scope, inMap))) return;
-            // Unless it has only been changed since the index was read.
             scope.update(tx -> {
-                Ref indexed = valueOf(index, tx, key);
-                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, inMap)))
+                Ref indexed = valueOf(index, tx, item.key());
+                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, keyInMap(item.key()))))
                     throw found("this index of the map");
             });
         }
+    }
+
+    private static byte[] keyInMap(byte[] inIndex) {
+        return Arrays.copyOfRange(inIndex, Index.inMapAt(inIndex), inIndex.length - Short.BYTES);
     }
 
     private static @Nullable Ref valueOf(BTree tree, Context context, byte[] key) {

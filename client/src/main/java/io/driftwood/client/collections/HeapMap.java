@@ -386,8 +386,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         // Another program may have built it again, which this one finds out only by meeting the old one.
         if (scan.beginsAtDroppedLeaf()) scan = scan(indexes.ready(context, index), context, bounds, valuePath);
         BTree searched = scan.tree;
-        return scan.stream(item -> {
-            if (schema.heap().hasHadLoss()) Damage.ruleOutInIndex(parts.tree, searched, item);
+        return scan.stream(item -> Damage.isSuspect(parts.tree, item), (item, isSuspect) -> {
+            if (isSuspect) Damage.ruleOutInIndex(parts.tree, searched, item);
             return entry(item, Index.inMapAt(item.key()));
         });
     }

@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +58,8 @@ final class Scan implements AutoCloseable {
     private record Asked(
             Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
 
+    private record Questioned(Asked asked, CompletableFuture<Boolean> answer) {}
+
     private record Pending(Source source, CompletableFuture<TreeNode> leaf) {}
 
     /**
@@ -83,6 +87,28 @@ final class Scan implements AutoCloseable {
             Item item = await(asked);
             return item == null ? null : decode.apply(item);
         });
+    }
+
+    /** The same, with a question about each value, which is asked for all of a leaf at once. */
+    <R> Stream<R> stream(Function<Item, CompletableFuture<Boolean>> question, BiFunction<Item, Boolean, R> decode) {
+        return Batches.stream(() -> nextLeaf(question), each -> {
+            Item item = await(each.asked);
+            return item == null ? null : decode.apply(item, tree.await(each.answer));
+        });
+    }
+
+    private @Nullable List<Questioned> nextLeaf(Function<Item, CompletableFuture<Boolean>> question) {
+        List<Asked> leaf = nextLeaf();
+        if (leaf == null) return null;
+        List<Questioned> questioned = new ArrayList<>(leaf.size());
+        for (Asked asked : leaf) {
+            CompletableFuture<Boolean> answer = Objects.requireNonNull(asked.value)
+                    .thenCompose(value -> value == null
+                            ? CompletableFuture.completedFuture(false)
+                            : question.apply(new Item(asked.source, asked.key, value)));
+            questioned.add(new Questioned(asked, answer));
+        }
+        return questioned;
     }
 
     private @Nullable Item await(Asked asked) {
