@@ -218,6 +218,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [roll-call-wait](roll-call-wait.md) | after a shard's full restart, calls to it wait 2 s for another group that is down | **open** |
 | [crash-loop-cycles](crash-loop-cycles.md) | a program that died again and again stopped complete cycles | fixed |
 | [slow-search-after-loss](slow-search-after-loss.md) | after one forced recovery, long searches of an index in a transaction were refused for good | fixed |
+| [close-on-a-full-shard](close-on-a-full-shard.md) | `close` can wait for ever for room that only the closing program holds | **open** |
 
 ## Found while fixing the others
 

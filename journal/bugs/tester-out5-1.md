@@ -14,5 +14,5 @@ What ends the wait is as before: the messages are back, or never can be, or ever
 
 **Tests.** Two cases of `CloseInAnOutageTest` fail without it, and the third shows that a caller is still given a plain message after 30 s. On real processes the tester's script now finds the message and its object.
 
-**Cost.** Availability: `close` can block for as long as the shard is out of reach, and so can the exit of a JVM that has a handler. It logs a warning after 30 s. An interrupt does not end it, since an interrupted consumer is the likeliest to have
+**Cost.** Availability: `close` can block for as long as the shard is out of reach, and so can the exit of a JVM that has a handler. It blocks for as long as the shard is too full, too ([close-on-a-full-shard](close-on-a-full-shard.md)). It logs a warning after 30 s. An interrupt does not end it, since an interrupted consumer is the likeliest to have
 such a message. To kill the process then loses the messages, whose longs and bytes a caller or a handler used to be given. No format changes.
