@@ -12,4 +12,5 @@
 
 **Tests.** `CollectionCallsTest.theStepsOfACallHaveOneDeadlineBetweenThem` fails without the fix.
 
-**Cost.** A slow call that would have ended late is now refused, or unknown. The API gains `forOneCall`.
+**Cost.** A slow call that would have ended late is now refused, or unknown. So is one that must first split a leaf for each of thousands of index keys: at a round trip of 10 ms, a tester's `remove`
+needed 176 s, and was refused every time at the default deadline. The API gains `forOneCall`.
