@@ -9,14 +9,13 @@ made one with 111 on a healthy shard. The other declared `Pears`, and got the sa
 
 **Cause.** Each forced recovery skipped a fixed eighth of the type numbers that were left, so two from the same registry went on from the same place.
 
-**Fix.** There are four parts.
+**Fix.** There are three parts.
 
 - A directory that may have lost entries waits for an operator's word that every node has been started. Until then, if the roots' shard has been forced, no type is added
   or changed. So if any member of the first past is left, the two pasts meet first.
 - If none is left, the objects can tell (H7). Each copy of a shard notes which declared types it has held, messages included (`UsedTypes`). Once the roots' shard has been forced,
   a program asks every node before it gives out a number, and passes over those that are in use (`TypesInUse`). One copy of a shard is enough, and it needs no leader. That also covers a
   recovery which lost more types than it skips.
-- A program of the first past kept its numbers when it joined the second, since the epoch was the same. It now reads the registry again at any rejoin, once the roots' shard has been forced.
 - For an object that nobody can show, the skip has one of 255 lengths.
 
 **What is left.** The object is not seen if every copy of its shard is down, still loading, or silent for 2 s; if it is only in entries that those have yet to apply, or in a
@@ -24,11 +23,11 @@ transaction's outbox; or if a program of the first past makes it later, before i
 To wait for every shard would stop all declaring for as long as any one is down, and would still miss the last case. Nothing that a recovery knows can rule it out, neither a clock nor
 its members: there are more possible pasts than 4,064 numbers, and neither hears of the other.
 
-**Tests.** These fail without the fixes: in `AfterALossTest`, `noTypeIsNewUntilEveryNodeHasBeenStarted`, `noTypeGetsTheNumberOfAnObjectThatIsLeft` and
-`aProgramThatJoinsAgainAfterARecoveryReadsTheTypesAgain`; and `TwoPastsOfTypesTest.eachPastSeldom...`. `ForcedTwiceTest` has a copy that is loaded from a checkpoint. The operator
+**Tests.** These fail without the fixes: in `AfterALossTest`, `noTypeIsNewUntilEveryNodeHasBeenStarted` and `noTypeGetsTheNumberOfAnObjectThatIsLeft`;
+and `TwoPastsOfTypesTest.eachPastSeldom...`. `ForcedTwiceTest` has a copy that is loaded from a checkpoint. The operator
 of `AfterALossTest`'s other cases gives the word too. `TwoPastsOfTypesTest.orEver`, in which no object is seen, is expected to fail.
 
 **Cost.** Availability: until the word, `declare` refuses a type or a field that the heap lacks, also one that the recovery lost, unless a running
 program has put it back. A recovery uses up to half as many more numbers. The API gains `Driftwood.awaitsNodes`. In a heap whose roots' shard has ever been forced, a new type
-takes a question to every node, and 2 s if one is down; and a schema's first use after any rejoin waits for the roots' shard, or is refused if it is on the client's loop.
+takes a question to every node, and 2 s if one is down.
 Protocol: the command `used-types`. No version is raised, since an older node refuses a word that it does not know, and then counts as silent.

@@ -11,8 +11,8 @@ Their limits then fall to their sizes, and stay there until the first three's sh
 down, nothing was left for a newcomer.
 
 **Fix.** If a node's limits add up to more than its memory, those of its shards that are known to have no leader are shared out with the rest. That is known if some member is heard,
-and none that is heard follows anyone. A shard that may have a leader out of the coordinator's hearing keeps its limit, as before.
+and none that is heard follows anyone. A shard of which no member is heard keeps its limit, as before. One whose only heard member is cut off from its leader does not.
 
 **Tests.** Both cases of `RoomInAnOutageTest` fail without the fix, with a limit of 0.
 
-**Cost.** A shard that was down may come back with a lower limit. No leader has confirmed that, so if its new one has an old map, the node can be too full until it gets the new, as after any repair.
+**Cost.** A shard that was down may come back with a lower limit. No leader has confirmed that, so if its new one has an old map, the node can be too full until it gets the new, as after any repair. With a stale survivor and a new coordinator, a tester saw limits fall below their shards' sizes, and a node given 139 MiB of its 128, for about 10 s.

@@ -13,7 +13,7 @@ recovery had left out its entries, which was false, and no cycle ran until they 
 the same once the leader has trimmed its log, and to delete that loses confirmed writes.
 
 Version 4 did leave a sentence for the operator, with the entry and term that its latest recovery went on from. It does not say of which epoch or past, and the next recovery replaces it.
-To delete a copy on a guess at those could lose confirmed writes, while to wait loses nothing. So it is not used.
+To delete a copy on a guess at those could lose confirmed writes, while to wait loses nothing. So it is not used. An independent reading found that it could be, for a shard that was forced only once. That was not built.
 
 **Tests.** `LeftOutTest.aCopyThatCannotBeComparedIsKeptAndSaysSo` fails without the fix, which was checked independently. `oneThatWasOnlyBehindNeedsNoOperator` is expected to fail.
 

@@ -20,7 +20,8 @@ All slots have the same start, so it is one draw and not one for each. Two sides
 **Why nothing closes it.** The forced shard picks its start from what it knows: its members, its log, a clock. That can be more things than there are starts, so two of them give the same one, and
 nothing keeps those two from being the two pasts, since a clock may say anything and new nodes get the same ids in both. Only the stale references themselves could tell, as objects do
 [for types](forced-twice-types.md). But a type can wait to be declared, and this is every allocation. The shard would refuse them all until every other shard had been scanned for
-references to it, and so for as long as any was down, which is when shards are forced. That breaks promise 6. This was argued, and not built.
+references to it, and so for as long as any was down, which is when shards are forced. That breaks promise 6. This was argued, and not built. An independent reading agreed. It saw one way to narrow the chance, also not built:
+`recover` could ask the nodes that are up for the highest epoch in their references, and go above it.
 
 **Eviction.** The second order evicts nobody if its logs show no loss, and that stays. Its directory does not know the programs of the other, so it could not name them. One that has seen the other past is expired by the shard itself (F7).
 

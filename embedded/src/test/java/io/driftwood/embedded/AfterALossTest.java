@@ -17,7 +17,6 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
-import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
@@ -30,8 +29,6 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,18 +38,15 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The roots' shard is forced on from a member that was behind. What programs do afterwards must be right. */
 @Timeout(180)
-class AfterALossTest {
+class AfterALossTest extends LostRootsCase {
     record Booking(long id, long kilos) {}
 
     record Refund(long account, long cents) {}
@@ -86,21 +80,6 @@ class AfterALossTest {
     enum ModeWithAir {
         SEA,
         AIR
-    }
-
-    private final EmbeddedCluster cluster = settled();
-    private final Driftwood running = cluster.connect();
-    private final ClusterStatus.Group roots = group(running.rootShard());
-
-    private static EmbeddedCluster settled() {
-        EmbeddedCluster started = EmbeddedCluster.start(6, 64);
-        started.awaitSettled();
-        return started;
-    }
-
-    @AfterEach
-    void close() {
-        cluster.close();
     }
 
     @Test
@@ -504,95 +483,9 @@ class AfterALossTest {
         assertTrue(numberOf(schema, new Load(List.of())) != first + 802);
     }
 
-    /** It may have come from another past of the same epoch, in which its numbers meant other things. */
-    @Test
-    void aProgramThatJoinsAgainAfterARecoveryReadsTheTypesAgain() {
-        lose(() -> {});
-        forceAll();
-        Driftwood later = cluster.connect();
-        Scope scope = Schema.declare(later, Booking.class).scope().raw();
-        Ref before = scope.getRoot(Roots.TYPES);
-        Schema earlier = Schema.declare(running, Refund.class);
-        assertTrue(scope.compareAndSetTypes(scope.getRoot(Roots.TYPES), requireNonNull(before)));
-        int parcel = numberOf(Schema.declare(later, Parcel.class), new Parcel(0));
-        int rejoins = running.rejoins();
-        try (Operator operator = Operator.connect(cluster.options())) {
-            operator.ask(AdminCommand.EVICT, "" + running.programId());
-        }
-        await(() -> running.rejoins() != rejoins);
-        assertTrue(numberOf(earlier, new Refund(0, 0)) != parcel);
-    }
-
     private static int numberOf(Schema schema, Record value) {
         Scope scope = schema.heap().scope();
         Place place = Place.onShard(schema.heap().rootShard());
         return scope.read(scope.allocate(place, schema.encode(value))).type();
-    }
-
-    private void sayAllStarted(Driftwood listener) {
-        try (Operator operator = Operator.connect(cluster.options())) {
-            if (listener.awaitsNodes()) operator.ask(AdminCommand.RECOVER, "all-started force");
-        }
-        await(() -> !listener.awaitsNodes());
-    }
-
-    private void lose(Runnable writes) {
-        int[] nodes = roots.nodes();
-        cluster.awaitCollection();
-        cluster.node(nodes[2]).kill();
-        writes.run();
-        cluster.node(nodes[0]).kill();
-        cluster.node(nodes[1]).kill();
-        cluster.node(nodes[2]).start();
-        try (Operator operator = Operator.connect(cluster.options())) {
-            await(() -> force(operator, roots.id()) || (force(operator, 0) && force(operator, roots.id())));
-        }
-        await(() -> running.rootEpoch() == 1 && group(roots.id()).leader() != 0);
-        sayAllStarted(running);
-    }
-
-    /** Other shards have lost their majorities with it. */
-    private void forceAll() {
-        try (Operator operator = Operator.connect(cluster.options())) {
-            for (ClusterStatus.Group shard : cluster.status().shards())
-                await(() -> group(shard.id()).leader() != 0 || force(operator, shard.id()));
-        }
-        await(() -> cluster.status().shards().stream().allMatch(shard -> shard.leader() != 0));
-        await(() -> cluster.status().programs().stream().anyMatch(program -> program.id() == running.programId()));
-    }
-
-    private static boolean force(Operator operator, int group) {
-        try {
-            ClusterStatus status = operator.status();
-            if ((status.coordinator() == 0) != (group == 0)) return false;
-            operator.ask(AdminCommand.RECOVER, group + " force");
-            return true;
-        } catch (DriftwoodException notYet) {
-            return false;
-        }
-    }
-
-    private int healthyShard() {
-        return cluster.status().shards().stream()
-                .map(ClusterStatus.Group::id)
-                .filter(this::isHealthy)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private boolean isHealthy(int shard) {
-        return Arrays.stream(group(shard).nodes())
-                .noneMatch(node -> Arrays.stream(roots.nodes()).anyMatch(lost -> lost == node));
-    }
-
-    private ClusterStatus.Group group(int shard) {
-        return cluster.status().shards().stream()
-                .filter(each -> each.id() == shard)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static void await(BooleanSupplier condition) {
-        while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) LockSupport.parkNanos(100_000_000);
     }
 }

@@ -55,9 +55,10 @@ final class Redeclaring {
     }
 
     private boolean isInDoubt(Known now) {
-        // F7: the restart may have been on snapshots. And an epoch may have been forced twice, in two pasts.
+        // F7: the restart may have been on snapshots. A second past of one epoch has another directory, so another
+        // mark.
         return now.rejoins != heap.rejoins()
-                && (now.epoch > 0 || heap.rootEpoch() > 0 || now.restartMark != heap.restartMark());
+                && (now.epoch != heap.rootEpoch() || now.restartMark != heap.restartMark());
     }
 
     TypeNumbers current() {

@@ -22,9 +22,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
@@ -212,20 +215,33 @@ final class TypeRegistry {
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
             lines.checkNewNames();
         };
-        return change(heap, (entries, epoch) -> {
+        // Once, and before the registry is read again: else a type that another program has just declared looks like a
+        // lost one.
+        AtomicReference<@Nullable BitSet> used = new AtomicReference<>();
+        AtomicBoolean mustAsk = new AtomicBoolean();
+        ObjIntConsumer<List<Entry>> edit = (entries, epoch) -> {
             List<Entry> before = List.copyOf(entries);
             declare.accept(entries, epoch);
             if (epoch == 0 || entries.equals(before)) return;
             checkHasOnePast(heap, epoch);
-            if (entries.size() == before.size()) return;
             int count = entries.size() - before.size();
-            int first = firstUnused(TypesInUse.askNodes(heap), before.size(), count);
+            if (count == 0) return;
             // Declaring again, and not only moving the new lines, since those before a skipped one are held to more.
             entries.clear();
             entries.addAll(before);
-            entries.addAll(Collections.nCopies(first - before.size(), Entry.SKIPPED));
+            BitSet taken = used.get();
+            if (taken == null) {
+                mustAsk.set(true);
+                return;
+            }
+            entries.addAll(
+                    Collections.nCopies(firstUnused(taken, before.size(), count) - before.size(), Entry.SKIPPED));
             declare.accept(entries, epoch);
-        });
+        };
+        List<Entry> declared = change(heap, edit);
+        if (!mustAsk.get()) return declared;
+        used.set(TypesInUse.askNodes(heap));
+        return change(heap, edit);
     }
 
     /** H7. Where so many lines can begin, and none have the number of an object that a lost line described. */
