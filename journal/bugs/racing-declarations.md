@@ -13,6 +13,6 @@ lost one. And a schema read the registry again at every rejoin, in case it had c
 **Fix.** The nodes are asked once, and the registry is read after that. The second is undone: another past has another directory, and a schema already reads the registry again when that
 has changed. Its test went with it, since that faked a second past under one directory.
 
-**Tests.** Both cases of `DeclaringAfterALossTest` fail without the fix.
+**Tests.** The first two cases of `DeclaringAfterALossTest` fail without the fix. The third shows that a forced directory has another mark.
 
 **Cost.** None.

@@ -18,3 +18,6 @@ They count only with few under way, or the queue of a program's own costly write
 **What is left.** If the disks became slow after the program's first write, the window must first shrink to its least. So for one to three seconds of the overload much less is done. That is part of [risen-rate](risen-rate.md).
 
 **Cost.** Up to four empty reads in 100 ms, for each shard that has a queue and a small window. No change of format.
+
+**What is left.** A tester found that when disks turn slow, such a program is still refused for a second or two, even at under half of what the shard can do. It pings only once its window
+has shrunk to the least. The fix cut those refusals by about 40%. No test shows this.

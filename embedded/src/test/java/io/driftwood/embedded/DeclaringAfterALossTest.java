@@ -3,7 +3,10 @@ package io.driftwood.embedded;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Operator;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.wire.AdminCommand;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -55,5 +58,28 @@ class DeclaringAfterALossTest extends LostRootsCase {
         later.after(Duration.ofMillis(200))
                 .thenRun(() -> schema.encode(new Barge(1)))
                 .join();
+    }
+
+    /** So a program that comes from another past of the same epoch does read the registry again. No survivor restarts here. */
+    @Test
+    void butAForcedDirectoryHasAnotherMark() {
+        int mark = running.restartMark();
+        int[] members = cluster.status().directory().nodes();
+        for (int i = 0; i <= members.length / 2; i++) cluster.node(members[i]).kill();
+        try (Operator operator = Operator.connect(cluster.options())) {
+            await(() -> force(operator, 0));
+            await(() -> isEvicted(operator) || running.rejoins() > 0);
+        }
+        await(() -> running.rejoins() > 0);
+        assertTrue(running.restartMark() != mark);
+    }
+
+    private boolean isEvicted(Operator operator) {
+        try {
+            operator.ask(AdminCommand.EVICT, "" + running.programId());
+            return true;
+        } catch (DriftwoodException notYet) {
+            return false;
+        }
     }
 }
