@@ -9,6 +9,7 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.torture.record.LoadNames;
+import io.driftwood.wire.Limit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,8 +22,11 @@ final class IndexChurn {
     private final RecordingSession session;
     private final Schema schema;
 
-    /** It stays open for as long as the session does. */
-    private final HeapMap<Integer, Pallet> pallets;
+    /** Each stays open for as long as the session does. */
+    private volatile HeapMap<Integer, Pallet> pallets;
+
+    /** On this map, done or not. Each takes at most one of the indexes that a map may have in its life. */
+    private int builds;
 
     @Immutable
     record Pallet(int key, int dock) {}
@@ -30,7 +34,11 @@ final class IndexChurn {
     private IndexChurn(RecordingSession session) {
         this.session = session;
         schema = session.insist(() -> Schema.declare(session.heap, Pallet.class));
-        pallets = session.insist(() -> HeapMap.create(schema, Integer.class, Pallet.class, BY_DOCK.withoutBuilding()));
+        pallets = newMap();
+    }
+
+    private HeapMap<Integer, Pallet> newMap() {
+        return session.insist(() -> HeapMap.create(schema, Integer.class, Pallet.class, BY_DOCK.withoutBuilding()));
     }
 
     static void start(RecordingSession session) {
@@ -49,6 +57,11 @@ final class IndexChurn {
     }
 
     private void buildCompareAndDrop(Scope scope) {
+        if (builds == Limit.MAP_INDEXES.max()) {
+            pallets = newMap();
+            builds = 0;
+        }
+        builds++;
         step("build", () -> {
             try (var built = HeapMap.open(schema, pallets.ref(), Integer.class, Pallet.class, BY_DOCK)) {
                 schema.in(scope).update(tx -> compare(tx, built));
