@@ -8,7 +8,7 @@
 
 **Cause.** The check's own mistake. It builds and drops one index as fast as it can, and had never before got through 64 in a scene. The limit is documented, and dropped indexes count.
 
-**Fix.** The load takes a new map after 64 tries. That error is still a violation if it comes.
+**Fix.** The load takes a new map after 64 tries. That error is still a violation if it comes. That the new load is as strict was checked independently.
 
 **Tests.** `./driftwood torture --only departures`. No test fails at will, since it takes a machine that is fast enough.
 

@@ -19,7 +19,7 @@ made one with 111 on a healthy shard. The other declared `Pears`, and got the sa
 - For an object that nobody can show, the skip has one of 255 lengths.
 
 **What is left.** The object is not seen if every copy of its shard is down, still loading, or silent for 2 s; if it is only in entries that those have yet to apply, or in a
-transaction's outbox; or if a program of the first past makes it later, before it is expired. One new type in each past then matches once in 255 times, and more types more often.
+transaction's outbox; or if a program of the first past makes it later, before it is expired. The nodes are asked once for a declaration, even if another recovery comes before it is written. One new type in each past then matches once in 255 times, and more types more often.
 To wait for every shard would stop all declaring for as long as any one is down, and would still miss the last case. Nothing that a recovery knows can rule it out, neither a clock nor
 its members: there are more possible pasts than 4,064 numbers, and neither hears of the other.
 

@@ -9,7 +9,6 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.torture.record.LoadNames;
-import io.driftwood.wire.Limit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +16,10 @@ import java.util.stream.Stream;
 /** A map that is written while its index is built, compared with it, and dropped, over and over. */
 final class IndexChurn {
     private static final int KEYS = 300;
+
+    /** In a map's life, by docs/limits.md. */
+    private static final int MAX_INDEXES = 64;
+
     private static final Index<Pallet, Integer> BY_DOCK = Index.of("dock", Integer.class, Pallet::dock);
 
     private final RecordingSession session;
@@ -57,7 +60,7 @@ final class IndexChurn {
     }
 
     private void buildCompareAndDrop(Scope scope) {
-        if (builds == Limit.MAP_INDEXES.max()) {
+        if (builds == MAX_INDEXES) {
             pallets = newMap();
             builds = 0;
         }
