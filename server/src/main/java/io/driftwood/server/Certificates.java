@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
@@ -63,16 +64,15 @@ public final class Certificates {
 
     private void write(Path directory) throws IOException, GeneralSecurityException, OperatorCreationException {
         String authority = certificate(authorityName, authorityKeys);
-        Files.createDirectories(directory);
         for (String name : new String[] {NODE, PROGRAM, OPERATOR}) {
-            Files.createDirectory(directory.resolve(name), OwnerOnly.DIRECTORY);
-            writePrivate(directory.resolve(name).resolve(Credentials.AUTHORITY_FILE), authority);
+            DurableFiles.createDirectories(directory.resolve(name), OwnerOnly.DIRECTORY);
+            DurableFiles.write(directory.resolve(name).resolve(Credentials.AUTHORITY_FILE), authority);
         }
         Path node = directory.resolve(NODE);
         KeyPair nodeKeys = keys();
-        writePrivate(
+        DurableFiles.write(
                 node.resolve(Credentials.CERTIFICATE_FILE), certificate(new X500Name("CN=Driftwood node"), nodeKeys));
-        writePrivate(
+        DurableFiles.write(
                 node.resolve(Credentials.KEY_FILE),
                 pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
         token(directory.resolve(PROGRAM), node.resolve(Credentials.PROGRAM_DIGESTS_FILE));
@@ -81,8 +81,8 @@ public final class Certificates {
 
     private void token(Path holder, Path digests) throws IOException {
         String token = secret(32);
-        writePrivate(holder.resolve(Credentials.TOKEN_FILE), token + "\n");
-        writePrivate(digests, Credentials.digest(token) + "\n");
+        DurableFiles.write(holder.resolve(Credentials.TOKEN_FILE), token + "\n");
+        DurableFiles.write(digests, Credentials.digest(token) + "\n");
     }
 
     private String certificate(X500Name subject, KeyPair keys) throws IOException, OperatorCreationException {
@@ -120,10 +120,5 @@ public final class Certificates {
         String body = Base64.getMimeEncoder(64, "\n".getBytes(StandardCharsets.US_ASCII))
                 .encodeToString(encoded);
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
-    }
-
-    private static void writePrivate(Path file, String text) throws IOException {
-        Files.createFile(file, OwnerOnly.FILE);
-        Files.writeString(file, text);
     }
 }

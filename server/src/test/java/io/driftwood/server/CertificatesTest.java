@@ -1,7 +1,9 @@
 package io.driftwood.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.testing.Syncs;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,5 +43,17 @@ class CertificatesTest {
                 assertEquals("------", permissions.substring(3), file.toString());
             }
         }
+    }
+
+    @Test
+    void everyFileAndEveryDirectoryThatNamesOneIsSynced(@TempDir Path top) throws IOException {
+        List<Path> synced = Syncs.during(() -> Certificates.make(top.resolve("new/credentials"), Duration.ofDays(1)));
+        try (var paths = Files.walk(top)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                int contents = synced.indexOf(Path.of(path + ".draft"));
+                assertTrue(contents >= 0 && contents < synced.lastIndexOf(path.getParent()), path + " in " + synced);
+            }
+        }
+        assertTrue(synced.containsAll(List.of(top, top.resolve("new"), top.resolve("new/credentials"))));
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.admin.local;
 
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,13 +72,13 @@ record ClusterDirectory(Path path) {
 
     /** Returns the cluster's name, which for a new one is like no other's. */
     String prepare(List<String> seeds) throws IOException {
-        Files.createDirectories(path);
-        Files.write(seedsFile(), seeds);
+        DurableFiles.createDirectories(path);
+        DurableFiles.write(seedsFile(), String.join("\n", seeds) + "\n");
         Path nameFile = path.resolve(NAME_FILE);
         if (!Files.exists(nameFile)) {
             // Data that is there is another release's, or has lost its name. The nodes say which, as they refuse it.
-            if (!hasData()) Files.write(path.resolve(FOUNDING_FILE), new byte[0]);
-            Files.writeString(nameFile, "local-" + UUID.randomUUID() + "\n");
+            if (!hasData()) DurableFiles.write(path.resolve(FOUNDING_FILE), "");
+            DurableFiles.write(nameFile, "local-" + UUID.randomUUID() + "\n");
         }
         return Files.readString(nameFile).strip();
     }
@@ -93,6 +94,7 @@ record ClusterDirectory(Path path) {
         for (int number : backup.numbers()) Files.createDirectories(path.resolve(NODE_PREFIX + number));
         Files.writeString(path.resolve(NAME_FILE), name + "\n");
         Files.copy(backup.seedsFile(), seedsFile());
+        DurableFiles.syncTree(path);
         return true;
     }
 
@@ -100,8 +102,13 @@ record ClusterDirectory(Path path) {
         return Files.exists(path.resolve(FOUNDING_FILE));
     }
 
+    /** If a power cut brought the file back, a start on disks that had been lost would found a second cluster. */
     void founded() {
-        delete(path.resolve(FOUNDING_FILE));
+        try {
+            DurableFiles.delete(path.resolve(FOUNDING_FILE));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void wipe() {

@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileAttribute;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +60,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     static FileDisk open(Path directory, Executor loop, boolean preferDirect) {
         try {
-            makeDurably(directory, OwnerOnly.DIRECTORY);
+            DurableFiles.createDirectories(directory, OwnerOnly.DIRECTORY);
             OwnerOnly.restrict(directory);
             DirectoryLock lock = DirectoryLock.take(directory);
             var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
@@ -111,14 +110,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         // Without direct I/O, syncing each page of a checkpoint is what keeps dirty pages from piling up.
         var files = new OpenFiles(directory, direct, isOfLog || !direct, maxOpen);
         return new IoThread("disk-" + queue.name().toLowerCase(Locale.ROOT), files, loop);
-    }
-
-    private static void makeDurably(Path directory, FileAttribute<?>... attributes) throws IOException {
-        Path parent = directory.getParent();
-        if (parent == null || Files.isDirectory(directory)) return;
-        makeDurably(parent);
-        Files.createDirectories(directory, attributes);
-        OpenFiles.syncDirectory(parent);
     }
 
     /** Probes with a file of its own: closing any channel on the lock file would give up the lock. */

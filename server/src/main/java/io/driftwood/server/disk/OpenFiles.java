@@ -97,7 +97,7 @@ final class OpenFiles {
         if (!sync) return;
         if (!syncsEveryWrite) to.force(false);
         if (named.contains(file)) return;
-        syncDirectory(directory);
+        DurableFiles.sync(directory);
         if (named.size() >= 4096) named.clear();
         named.add(file);
     }
@@ -153,12 +153,6 @@ final class OpenFiles {
                     .get(null);
         } catch (ReflectiveOperationException e) {
             throw new UnsupportedOperationException("this Java runtime has no direct I/O", e);
-        }
-    }
-
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel entries = FileChannel.open(directory, READ)) {
-            entries.force(true);
         }
     }
 

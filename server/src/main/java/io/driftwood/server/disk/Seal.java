@@ -109,7 +109,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
             out.force(true);
         }
         Files.move(draft, directory.resolve(FILE), ATOMIC_MOVE);
-        OpenFiles.syncDirectory(directory);
+        DurableFiles.sync(directory);
     }
 
     /** Its inode's number, and when that was made, since numbers are used again. */
@@ -184,7 +184,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
         }
         if (seal != null && isCopy && seal.difference(measure(directory)) != null) {
             Files.write(directory.resolve(INCOMPLETE_FILE), new byte[0]);
-            OpenFiles.syncDirectory(directory);
+            DurableFiles.sync(directory);
         }
         // An operator who removes the copy's seal says that this is the node's latest data.
         if (!isCopy && Files.notExists(directory.resolve(COPIED_FILE))) accept(directory);
