@@ -38,6 +38,10 @@
     <!-- The comparisons with other systems, in src/peers. Their libraries are large, so the ordinary build leaves them out. -->
     <profile>
       <id>peers</id>
+      <properties>
+        <!-- YCSB's own signatures have a HashMap. -->
+        <errorprone.exceptions>-Xep:NonApiType:OFF</errorprone.exceptions>
+      </properties>
       <dependencies>
         <dependency>
           <groupId>com.hazelcast</groupId>
@@ -66,6 +70,15 @@
                   <compileSourceRoots>
                     <root>${project.basedir}/src/main/java</root>
                     <root>${project.basedir}/src/peers/java</root>
+                  </compileSourceRoots>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compileSourceRoots>
+                    <root>${project.basedir}/src/test/java</root>
+                    <root>${project.basedir}/src/peers-test/java</root>
                   </compileSourceRoots>
                 </configuration>
               </execution>

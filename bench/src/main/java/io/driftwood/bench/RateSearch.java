@@ -1,35 +1,50 @@
 package io.driftwood.bench;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalDouble;
 
 /** Finds the highest rate that passes a probe which is noisy, and which mostly gets harder as the rate rises. */
-final class RateSearch {
+public final class RateSearch {
     /** The search ends when a rate that passed is this close to one that failed. */
     private static final double PRECISION = 1.06;
 
-    interface Probe {
+    /** A failure is out of date after so many passes in a row, since the JVMs may have been cold when it was seen. */
+    private static final int PASSES_TO_OUTDATE = 2;
+
+    public interface Probe {
         boolean passes(double rate) throws InterruptedException;
     }
 
     private RateSearch() {}
 
     /** Empty if not even {@code lowest} passes. */
-    static OptionalDouble highest(double first, double lowest, Probe probe) throws InterruptedException {
+    public static OptionalDouble highest(double first, double lowest, Probe probe) throws InterruptedException {
         double good = first;
-        double bad = Double.POSITIVE_INFINITY;
+        Deque<Double> failed = new ArrayDeque<>(); // The lowest is first.
         while (!passesOneOfTwo(good, probe)) {
             if (good <= lowest) return OptionalDouble.empty();
-            bad = good;
+            failed.push(good);
             good = Math.max(lowest, good / 4);
         }
-        while (bad / good > PRECISION) {
-            double rate = Double.isInfinite(bad) ? 2 * good : Math.sqrt(good * bad);
-            // One hiccup while doubling would halve the answer. Later it costs less, and the full run has the last
-            // word.
-            if (Double.isInfinite(bad) ? passesOneOfTwo(rate, probe) : probe.passes(rate)) good = rate;
-            else bad = rate;
+        int passesInARow = 1;
+        while (true) {
+            boolean doubling = failed.isEmpty();
+            double rate;
+            if (doubling) rate = 2 * good;
+            else if (failed.getFirst() / good > PRECISION) rate = Math.sqrt(good * failed.getFirst());
+            else if (passesInARow >= PASSES_TO_OUTDATE) rate = failed.pop();
+            else return OptionalDouble.of(good);
+
+            // One hiccup while doubling would halve the answer. Later it costs less.
+            if (doubling ? passesOneOfTwo(rate, probe) : probe.passes(rate)) {
+                good = rate;
+                passesInARow++;
+            } else {
+                failed.push(rate);
+                passesInARow = 0;
+            }
         }
-        return OptionalDouble.of(good);
     }
 
     private static boolean passesOneOfTwo(double rate, Probe probe) throws InterruptedException {

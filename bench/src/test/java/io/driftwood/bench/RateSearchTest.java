@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RateSearchTest {
@@ -21,6 +22,19 @@ class RateSearchTest {
         double found = RateSearch.highest(1_000, 100, rate -> rate <= 50_000 && !(rate == 4_000 && tried.add(rate)))
                 .orElseThrow();
         assertTrue(found > 45_000);
+    }
+
+    @Test
+    void aColdStartDoesNotCapTheAnswer() throws InterruptedException {
+        for (double first : new double[] {25_000, 100_000}) {
+            for (int coldProbes = 1; coldProbes <= 4; coldProbes++) {
+                AtomicInteger cold = new AtomicInteger(coldProbes);
+                double found = RateSearch.highest(
+                                first, 100, rate -> rate <= (cold.getAndDecrement() > 0 ? 60_000 : 150_000))
+                        .orElseThrow();
+                assertTrue(found > 140_000, found + " from " + first + ", cold for " + coldProbes);
+            }
+        }
     }
 
     @Test

@@ -32,8 +32,8 @@ public final class CompareCommand implements Callable<Integer> {
             names = "--peers",
             paramLabel = "PEER",
             split = ",",
-            defaultValue = "redis",
-            description = "Any of ${COMPLETION-CANDIDATES}. Default: redis.")
+            defaultValue = "valkey",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: valkey, the fastest.")
     private List<Peer> peers = List.of();
 
     @Option(names = "--peers-only", description = "Leaves out Driftwood.")
@@ -50,6 +50,12 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Option(names = "--orders-per-node", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int ordersPerNode = 250_000;
+
+    @Option(
+            names = "--zipf",
+            paramLabel = "S",
+            description = "How uneven the orders' traffic is. Default: ${DEFAULT-VALUE}.")
+    private double zipf = 0.99;
 
     @Option(
             names = "--dir",
@@ -89,7 +95,12 @@ public final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (runs < 1 || ordersPerNode < 1) throw new CommandException("--runs and --orders-per-node must be positive");
-        if (peers.contains(Peer.REDIS)) out.println(RedisStore.version());
+        if (zipf < 0) throw new CommandException("--zipf can't be negative");
+        peers.stream()
+                .flatMap(peer -> peer.program().stream())
+                .distinct()
+                .map(RedisStore::version)
+                .forEach(out::println);
         for (int run = 1; run <= runs; run++) {
             if (!peersOnly) note(DRIFTWOOD, run, runDriftwood(begin(DRIFTWOOD, run)));
             for (Peer peer : peers) note(peer.toString(), run, runPeer(peer, begin(peer.toString(), run)));
@@ -105,7 +116,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private void note(String system, int run, Throughput result) {
-        out.printf("%-9s %d: %s%n", system, run, result.line());
+        out.printf("%-13s %d: %s%n", system, run, result.line());
         results.computeIfAbsent(system, _ -> new ArrayList<>()).add(result);
     }
 
@@ -113,6 +124,7 @@ public final class CompareCommand implements Callable<Integer> {
         List<String> command = new ArrayList<>(List.of(System.getProperty("driftwood.launcher"), "bench", "--plain"));
         command.addAll(List.of("--node-cores", nodeCores, "--planner-cores", plannerCores));
         command.addAll(List.of("--orders-per-node", Integer.toString(ordersPerNode), "--dir", in.toString()));
+        command.addAll(List.of("--zipf", Double.toString(zipf)));
         command.addAll(benchOptions);
         Path log = in.resolve("bench.log");
         awaitSuccess(
@@ -127,7 +139,7 @@ public final class CompareCommand implements Callable<Integer> {
     /** Returns its best level: the highest rate that qualifies, if any does. */
     private Throughput runPeer(Peer peer, Path in) throws IOException, InterruptedException {
         String orders = Integer.toString(ordersPerNode * PeerServers.COUNT);
-        List<String> arguments = List.of(peer.name(), orders, nodeCores, in.toString());
+        List<String> arguments = List.of(peer.name(), orders, Double.toString(zipf), nodeCores, in.toString());
         Path log = in.resolve("load.log");
         Process load = PeerServers.pinned(plannerCores, PeerServers.java(PeerLoad.JVM, PeerLoad.class, arguments))
                 .redirectError(log.toFile())
@@ -138,7 +150,7 @@ public final class CompareCommand implements Callable<Integer> {
             for (String json = lines.readLine(); json != null; json = lines.readLine()) {
                 saved.println(json);
                 levels.add(Throughput.fromJson(json));
-                out.println("             " + levels.getLast().line());
+                out.println(" ".repeat(17) + levels.getLast().line());
             }
         }
         awaitSuccess(load, log);
@@ -155,7 +167,7 @@ public final class CompareCommand implements Callable<Integer> {
         out.printf("%nMedians, in which a run that does not qualify counts as 0:%n");
         results.forEach((system, all) -> {
             double rate = median(all, Throughput::replansPerS);
-            out.printf("%-9s  replans_per_s=%.0f  won_per_s=%.0f", system, rate, median(all, Throughput::wonPerS));
+            out.printf("%-13s  replans_per_s=%.0f  won_per_s=%.0f", system, rate, median(all, Throughput::wonPerS));
             List<Throughput> ours = results.get(DRIFTWOOD);
             if (ours != null && ours != all && rate > 0)
                 out.printf(

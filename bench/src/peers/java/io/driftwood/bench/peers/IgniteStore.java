@@ -1,15 +1,26 @@
 package io.driftwood.bench.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import javax.cache.processor.EntryProcessorResult;
+import javax.cache.processor.MutableEntry;
 import org.apache.ignite.IgniteCache;
 import org.apache.ignite.Ignition;
 import org.apache.ignite.cache.CacheAtomicityMode;
+import org.apache.ignite.cache.CacheEntryProcessor;
 import org.apache.ignite.cache.CacheWriteSynchronizationMode;
+import org.apache.ignite.cache.affinity.AffinityFunctionContext;
 import org.apache.ignite.cache.affinity.rendezvous.RendezvousAffinityFunction;
+import org.apache.ignite.cluster.ClusterNode;
 import org.apache.ignite.configuration.CacheConfiguration;
 import org.apache.ignite.configuration.DataRegionConfiguration;
 import org.apache.ignite.configuration.DataStorageConfiguration;
@@ -20,14 +31,45 @@ import org.apache.ignite.spi.discovery.tcp.ipfinder.vm.TcpDiscoveryVmIpFinder;
 import org.jspecify.annotations.Nullable;
 
 /** One in-memory ATOMIC, FULL_SYNC cache with one backup, through a client node. */
-final class IgniteStore implements KeyValueStore {
-    /** Co-locates plain long keys, which are cheaper than affinity-key objects. */
-    public static final class ByAffinity extends RendezvousAffinityFunction {
+final class IgniteStore implements KeyValueStore, KeyValueStore.Connection {
+    /** Gives each server one partition and the backup of another, so that a batch is one message to each of two. */
+    public static final class OneEach extends RendezvousAffinityFunction {
         private static final long serialVersionUID = 1;
+
+        public OneEach() {
+            super(false, PARTITIONS);
+        }
 
         @Override
         public int partition(Object key) {
-            return super.partition(KeyValueStore.affinity((Long) key));
+            return KeyValueStore.partition((Long) key);
+        }
+
+        @Override
+        public List<List<ClusterNode>> assignPartitions(AffinityFunctionContext context) {
+            List<ClusterNode> nodes = context.currentTopologySnapshot();
+            return IntStream.range(0, PARTITIONS)
+                    .mapToObj(i -> List.of(nodes.get(i % nodes.size()), nodes.get((i + 1) % nodes.size())))
+                    .toList();
+        }
+    }
+
+    /** It runs on the primary, which sends the backup what it has set. */
+    private static final class Change implements CacheEntryProcessor<Long, byte[], byte[]> {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] bytes;
+
+        Change(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public byte @Nullable [] process(MutableEntry<Long, byte[]> entry, Object... arguments) {
+            return EntryChange.apply(bytes, entry::getValue, value -> {
+                if (value == null) entry.remove();
+                else entry.setValue(value);
+            });
         }
     }
 
@@ -37,14 +79,14 @@ final class IgniteStore implements KeyValueStore {
     private final IgniteCache<Long, byte[]> cache;
 
     IgniteStore(PeerServers servers) throws IOException {
-        servers.startJvms(Peer.IGNITE);
+        servers.startJvms(Peer.IGNITE, List.of());
         cache = Ignition.start(config(PeerServers.COUNT, servers.directory).setClientMode(true))
                 .getOrCreateCache(new CacheConfiguration<Long, byte[]>("objects")
                         .setAtomicityMode(CacheAtomicityMode.ATOMIC)
                         .setWriteSynchronizationMode(CacheWriteSynchronizationMode.FULL_SYNC)
                         .setBackups(1)
                         .setReadFromBackup(false)
-                        .setAffinity(new ByAffinity()));
+                        .setAffinity(new OneEach()));
     }
 
     static void serve(int node, Path directory) {
@@ -74,24 +116,29 @@ final class IgniteStore implements KeyValueStore {
     }
 
     @Override
-    public byte @Nullable [] get(long key) {
-        return cache.get(key);
+    public Connection connect(int partition) {
+        return this;
     }
 
     @Override
-    public void putAll(SortedMap<Long, byte[]> objects) {
-        cache.putAll(objects);
+    public long size() {
+        return cache.sizeLong();
     }
 
     @Override
-    public boolean compareAndSet(long key, byte[] expected, byte[] update) {
-        return cache.replace(key, expected, update);
+    public List<byte @Nullable []> getAll(List<Long> keys) {
+        Map<Long, byte[]> found = cache.getAll(new TreeSet<>(keys));
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (Long key : keys) values.add(found.get(key));
+        return values;
     }
 
     @Override
-    public void deleteAll(long[] keys) {
-        var sorted = new TreeSet<Long>();
-        for (long key : keys) sorted.add(key);
-        cache.removeAll(sorted);
+    public List<Boolean> write(Writes batch) {
+        SortedMap<Long, Change> changes = new TreeMap<>();
+        EntryChange.of(batch).forEach((key, bytes) -> changes.put(key, new Change(bytes)));
+        Map<Long, EntryProcessorResult<byte[]>> results = cache.invokeAll(changes);
+        return EntryChange.outcomes(
+                batch, key -> requireNonNull(results.get(key)).get());
     }
 }

@@ -1,25 +1,38 @@
 package io.driftwood.bench.peers;
 
-import java.util.SortedMap;
+import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A client of one peer. Each write returns once the primary and one backup have it in memory. */
+/**
+ * A peer, seen as one partition on each server, with a backup on another. All calls take batches, since a message costs
+ * each of the peers more than a key does.
+ */
 interface KeyValueStore {
-    byte @Nullable [] get(long key);
+    int PARTITIONS = PeerServers.COUNT;
 
-    /** In the order of their keys, which Ignite needs to be free of deadlocks. */
-    void putAll(SortedMap<Long, byte[]> objects);
+    /** One thread's way to one partition. */
+    interface Connection {
+        /** Gives null for a key that is absent. */
+        List<byte @Nullable []> getAll(List<Long> keys) throws IOException;
 
-    boolean compareAndSet(long key, byte[] expected, byte[] update);
-
-    void deleteAll(long[] keys);
-
-    /** Keys of the same affinity share a partition. */
-    static long key(int affinity, long id) {
-        return (long) affinity << 40 | id;
+        /**
+         * Says of each swap whether it won, once the backup has all of the batch. No reader sees a swap before the puts
+         * of its batch.
+         */
+        List<Boolean> write(Writes batch) throws IOException;
     }
 
-    static int affinity(long key) {
-        return (int) (key >>> 40);
+    Connection connect(int partition) throws IOException, InterruptedException;
+
+    /** How many keys the primaries have. */
+    long size() throws IOException, InterruptedException;
+
+    static long key(int partition, long id) {
+        return id * PARTITIONS + partition;
+    }
+
+    static int partition(long key) {
+        return (int) (key % PARTITIONS);
     }
 }

@@ -1,34 +1,48 @@
 package io.driftwood.bench.peers;
 
 import java.io.IOException;
-import java.util.List;
+import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 
-/** A system that Driftwood is compared with, and how it is best measured. */
+/** A system that Driftwood is compared with, and how it is best driven. journal/true-comparison.md has the trials. */
 enum Peer {
-    REDIS(5, 5),
-    HAZELCAST(25, 8),
-    IGNITE(25, 8);
+    REDIS(2, 1, 3),
+    REDIS_SYNCED(2, 1, 1),
+    VALKEY(2, 1, 3),
+    VALKEY_SYNCED(2, 1, 1),
+    HAZELCAST(25, 2, 3),
+    IGNITE(25, 1, 2);
 
-    final int warmUpS;
-    final int secondsEach;
+    final Duration warmUp;
 
-    Peer(int warmUpS, int secondsEach) {
-        this.warmUpS = warmUpS;
-        this.secondsEach = secondsEach;
+    /** How many batches of reads each partition may have in flight. */
+    final int readers;
+
+    /** The same, of writes. */
+    final int writers;
+
+    Peer(int warmUpS, int readers, int writers) {
+        this.warmUp = Duration.ofSeconds(warmUpS);
+        this.readers = readers;
+        this.writers = writers;
     }
 
-    /** The numbers of callers to try. */
-    List<Integer> callers() {
-        return this == REDIS
-                ? List.of(64, 128, 192, 256, 320, 384, 512, 768, 1024)
-                : List.of(16, 32, 64, 96, 128, 192, 256);
+    /** The program that must be on the PATH, for a peer that Maven does not fetch. */
+    Optional<String> program() {
+        return switch (this) {
+            case REDIS, REDIS_SYNCED -> Optional.of("redis-server");
+            case VALKEY, VALKEY_SYNCED -> Optional.of("valkey-server");
+            case HAZELCAST, IGNITE -> Optional.empty();
+        };
     }
 
-    /** Starts its servers, and connects to them. */
+    /** Starts its servers. */
     KeyValueStore start(PeerServers servers) throws IOException, InterruptedException {
         return switch (this) {
-            case REDIS -> new RedisStore(servers);
+            case REDIS, VALKEY -> new RedisStore(servers, program().orElseThrow(), false);
+            case REDIS_SYNCED, VALKEY_SYNCED ->
+                new RedisStore(servers, program().orElseThrow(), true);
             case HAZELCAST -> new HazelcastStore(servers);
             case IGNITE -> new IgniteStore(servers);
         };
@@ -36,6 +50,6 @@ enum Peer {
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

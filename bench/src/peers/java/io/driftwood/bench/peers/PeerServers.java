@@ -1,9 +1,11 @@
 package io.driftwood.bench.peers;
 
+import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.CoreSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ final class PeerServers {
     final Path directory;
     private final CoreSet cores;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
+    private final List<Path> scratch = new CopyOnWriteArrayList<>();
 
     PeerServers(CoreSet cores, Path directory) {
         this.cores = cores;
@@ -58,6 +61,7 @@ final class PeerServers {
     private void kill() {
         processes.forEach(Process::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
+        scratch.forEach(LocalCluster::delete);
     }
 
     /** The command that runs a class of this package, in a JVM that suits any peer. */
@@ -85,19 +89,28 @@ final class PeerServers {
         return new ProcessBuilder(whole);
     }
 
-    /** @param node whose cores it runs on, from 0 */
-    void start(int node, List<String> command) throws IOException {
+    /** For one of so many servers, which share out the cores. */
+    ProcessBuilder pinned(int server, int servers, List<String> command) {
+        return pinned(cores.share(server, servers), command);
+    }
+
+    void start(ProcessBuilder server) throws IOException {
         Path log = directory.resolve("server-" + processes.size() + ".log");
-        processes.add(pinned(cores.share(node, COUNT), command)
-                .redirectError(log.toFile())
-                .start());
+        processes.add(server.redirectError(Redirect.appendTo(log.toFile())).start());
+    }
+
+    /** A log that is never compacted grows to gigabytes. */
+    void deleteAtEnd(Path data) {
+        scratch.add(data);
     }
 
     /** Returns once they all serve. */
-    void startJvms(Peer peer) throws IOException {
+    void startJvms(Peer peer, List<String> moreOptions) throws IOException {
+        List<String> options = new ArrayList<>(SERVER_JVM);
+        options.addAll(moreOptions);
         for (int node = 0; node < COUNT; node++) {
             List<String> arguments = List.of(peer.name(), Integer.toString(node), directory.toString());
-            start(node, java(SERVER_JVM, PeerServers.class, arguments));
+            start(pinned(node, COUNT, java(options, PeerServers.class, arguments)));
         }
         for (Process process : processes)
             if (process.inputReader().readLine() == null) throw new IOException("a server has failed");

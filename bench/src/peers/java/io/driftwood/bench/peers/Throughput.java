@@ -29,8 +29,8 @@ record Throughput(
         return MAPPER.readValue(json, Throughput.class);
     }
 
-    String toJson() throws IOException {
-        return MAPPER.writeValueAsString(this);
+    String toJson() {
+        return MAPPER.valueToTree(this).toString();
     }
 
     String line() {

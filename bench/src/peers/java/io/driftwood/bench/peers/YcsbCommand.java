@@ -81,7 +81,8 @@ public final class YcsbCommand implements Callable<Integer> {
         if (!SYSTEMS.containsAll(systems)) throw new CommandException("the systems are " + SYSTEMS);
         if (Stream.of(runs, rows, threads, seconds, connections).anyMatch(number -> number < 1))
             throw new CommandException("--runs, --rows, --threads, --seconds and --connections must be positive");
-        if (systems.contains("redis")) out.println(RedisStore.version());
+        if (systems.contains("redis"))
+            out.println(RedisStore.version(Peer.REDIS.program().orElseThrow()));
         for (int run = 1; run <= runs; run++) for (String system : systems) run(system, run);
         out.printf("%nMedians, in operations a second:%n");
         rates.forEach((system, byMix) -> {

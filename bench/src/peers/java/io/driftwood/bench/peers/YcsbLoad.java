@@ -80,7 +80,8 @@ final class YcsbLoad {
     private void start(String system, CoreSet cores, Path directory, int threads)
             throws IOException, InterruptedException, DBException {
         if (system.equals(DRIFTWOOD)) startDriftwood(cores, directory.resolve("cluster"));
-        else Peer.valueOf(system.toUpperCase(Locale.ROOT)).start(new PeerServers(cores, directory));
+        else if (system.equals("hazelcast")) HazelcastStore.start(new PeerServers(cores, directory), List.of());
+        else Peer.REDIS.start(new PeerServers(cores, directory));
         Measurements.setProperties(properties);
         while (bindings.size() < threads) {
             DB binding = switch (system) {
