@@ -190,7 +190,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |
 | [tester-tools-12](tester-tools-12.md) | `recover --gone` gave up a left-out copy, and said that nothing could be lost | fixed |
 | [tester-tools-13](tester-tools-13.md) | `drain` said that a node with a left-out copy held nothing | fixed |
-| [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | **open** |
+| [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
 | [tester-tools-15](tester-tools-15.md) | two directories used up every program id between them | fixed |
 | [tester-ops5-1](tester-ops5-1.md) | a loss under disk version 4 did not count after the upgrade, so a lost field was read as another | fixed |
 | [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | **open** |

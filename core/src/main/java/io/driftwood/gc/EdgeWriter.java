@@ -19,16 +19,10 @@ public final class EdgeWriter {
 
     private final Heap heap;
     private final SatbBarrier barrier;
-    private int entryVersion = Integer.MAX_VALUE;
 
     public EdgeWriter(Heap heap, SatbBarrier barrier) {
         this.heap = heap;
         this.barrier = barrier;
-    }
-
-    /** Older versions of the disk's format told the barrier of more of a wide object's edges, and must be replayed so. */
-    public void beginEntry(int diskVersion) {
-        entryVersion = diskVersion;
     }
 
     public void setRef(int slot, int field, long ref) {
@@ -64,8 +58,9 @@ public final class EdgeWriter {
     public void spend(int beforeImage, long object) {
         int shared = heap.contains(object) ? refCount(Refs.slot(object)) : 0;
         int had = refCount(beforeImage);
-        KeptRefs kept =
-                followsShifts(had) ? new KeptRefs(field -> heap.getRef(Refs.slot(object), field), shared, had) : null;
+        KeptRefs kept = Tracer.scansInPieces(had)
+                ? new KeptRefs(field -> heap.getRef(Refs.slot(object), field), shared, had)
+                : null;
         for (int field = barrier.watches(beforeImage) ? had - 1 : -1; field >= 0; field--) {
             long ref = heap.getRef(beforeImage, field);
             // After an abort the others are in an object that the mark may have passed. This one has been there all
@@ -88,7 +83,8 @@ public final class EdgeWriter {
         if (!barrier.watches(slot)) return;
         int had = refCount(slot);
         int has = ObjectLayout.refs(Bytes.i64(image, at));
-        if (followsShifts(had)) {
+        // L7: a trace reads all of an object's fields at one instant, so an edge can't move to behind it.
+        if (Tracer.scansInPieces(had)) {
             KeptRefs kept = new KeptRefs(field -> Bytes.i64(image, at + ObjectLayout.refOffset(field)), has, had);
             for (int field = had - 1; field >= 0; field--) {
                 long ref = heap.getRef(slot, field);
@@ -96,23 +92,13 @@ public final class EdgeWriter {
             }
             return;
         }
-        boolean isWide = Tracer.scansInPieces(had);
-        if (isWide && has < had && (entryVersion < 5 || !Tracer.scansInPieces(has))) {
-            cutAll(slot);
-            return;
-        }
         // A table's edges shift when an entry comes or goes.
-        int shift = isWide ? 0 : has - had;
+        int shift = has - had;
         for (int field = had - 1; field >= 0; field--) {
             long ref = heap.getRef(slot, field);
             if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift))
                 barrier.onDelete(slot, had, ref);
         }
-    }
-
-    /** L7: a trace reads all of an object's fields at one instant, so an edge can't move to behind it. */
-    private boolean followsShifts(int refs) {
-        return Tracer.scansInPieces(refs) && entryVersion >= 6;
     }
 
     private int refCount(int slot) {

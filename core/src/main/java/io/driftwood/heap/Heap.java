@@ -25,11 +25,6 @@ public final class Heap {
     /** H2: an epoch's counts begin below this. So each slot has at least as many left. */
     public static final int EPOCH_STARTS = 1 << (Refs.COUNT_BITS - 1);
 
-    /** In a checkpoint, flags beside the epoch. */
-    private static final int SHARES_GENERATIONS = 0x80;
-
-    private static final int HAS_EPOCH_START = 0x40;
-
     /** So many reference fields come into the cache with the header. */
     private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
 
@@ -247,7 +242,7 @@ public final class Heap {
         int slot = slots.nextFree();
         beforeChange(slot);
         // H6: a member that has loaded a checkpoint knows only the highest generation of these free slots.
-        if (slot >>> 6 != lastWord && slots.sharesGenerations) slots.level(slot >>> 6);
+        if (slot >>> 6 != lastWord) slots.level(slot >>> 6);
         allocated++;
         return Refs.of(shard, slot, slots.occupy(slot, baseGeneration()));
     }
@@ -353,7 +348,7 @@ public final class Heap {
         epochStart = 0;
     }
 
-    /** H2. Comes before the epoch's first object. An epoch that was begun under disk version 4 or 5 starts at 0. */
+    /** H2. Comes before the epoch's first object. */
     public void startEpochAt(int count) {
         if (count < 0 || count >= EPOCH_STARTS) throw new MalformedException("an epoch that starts at " + count);
         epochStart = count;
@@ -362,11 +357,6 @@ public final class Heap {
     /** Every new object's generation is above this. It never falls. */
     public int baseGeneration() {
         return (epoch << Refs.COUNT_BITS) + epochStart;
-    }
-
-    /** H6, from now on. Every member must call it at the same place in the log. */
-    public void shareGenerations() {
-        slots.sharesGenerations = true;
     }
 
     public int objects() {
@@ -444,16 +434,12 @@ public final class Heap {
 
     /** What a checkpoint needs before any slot. */
     public void writeHead(Writer out) {
-        out.u8(epoch | (slots.sharesGenerations ? SHARES_GENERATIONS : 0) | (epochStart != 0 ? HAS_EPOCH_START : 0));
-        if (epochStart != 0) out.i32(epochStart);
-        slots.writeHead(out.i64(allocated));
+        slots.writeHead(out.u8(epoch).i32(epochStart).i64(allocated));
     }
 
     public void readHead(Reader in) {
-        int first = in.u8();
-        raiseEpoch(first & ~(SHARES_GENERATIONS | HAS_EPOCH_START));
-        slots.sharesGenerations = (first & SHARES_GENERATIONS) != 0;
-        if ((first & HAS_EPOCH_START) != 0) startEpochAt(in.i32());
+        raiseEpoch(in.u8());
+        startEpochAt(in.i32());
         allocated = in.i64();
         slots.readHead(in);
     }

@@ -20,7 +20,6 @@ public final class HeapSnapshot {
     private final int end;
 
     // H6, as it stood at the snapshot's instant.
-    private final boolean sharesGenerations;
     private final int unsharedWord;
 
     private final Bitmap savedEarly = new Bitmap();
@@ -34,7 +33,6 @@ public final class HeapSnapshot {
         this.heap = heap;
         this.slots = slots;
         this.end = slots.end();
-        this.sharesGenerations = slots.sharesGenerations;
         this.unsharedWord = slots.cursorWord();
     }
 
@@ -80,7 +78,7 @@ public final class HeapSnapshot {
         long bits = unwrittenFree(word);
         if (bits == 0) return;
         savedEarly.setWord(word, savedEarly.word(word) | bits);
-        if (sharesGenerations && word != unsharedWord && Long.bitCount(bits) > 1) slots.writeShared(word, bits, out);
+        if (word != unsharedWord && Long.bitCount(bits) > 1) slots.writeShared(word, bits, out);
         else for (; bits != 0; bits &= bits - 1) heap.writeSlot(64 * word + Long.numberOfTrailingZeros(bits), out);
     }
 

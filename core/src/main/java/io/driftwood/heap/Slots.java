@@ -46,9 +46,6 @@ final class Slots {
     private int liveCount;
     private int retiredCount;
 
-    /** Not until the first entry of disk version 6. An older one must give the references that it gave then. */
-    boolean sharesGenerations;
-
     /** One past the highest slot ever used. */
     int end() {
         return end;
@@ -117,7 +114,6 @@ final class Slots {
     /** The most that a checkpoint has for the slots that hold nothing. */
     long freeBytes() {
         long singlyBytes = (long) BYTES * (end - liveCount);
-        if (!sharesGenerations) return singlyBytes;
         return Math.min(singlyBytes, (long) SHARED_WORD_BYTES * (end / 64) + BYTES * (64L + retiredCount));
     }
 

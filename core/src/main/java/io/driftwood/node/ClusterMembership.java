@@ -173,7 +173,6 @@ final class ClusterMembership {
             heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
         } else {
             coordinator.heartbeat(report());
-            if (witness.knowsOfUnrecordedRecovery()) coordinator.assumeLoss();
             onHeartbeatAck(coordinator.term(), self.id());
         }
     }

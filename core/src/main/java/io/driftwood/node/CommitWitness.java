@@ -98,12 +98,6 @@ final class CommitWitness {
         return group == Refs.DIRECTORY || (entry != null && entry.open());
     }
 
-    boolean knowsOfUnrecordedRecovery() {
-        return latest.values().stream()
-                .anyMatch(commit -> commit.group != Refs.DIRECTORY
-                        && commit.position.configuration().hasUnrecordedRecovery());
-    }
-
     /** What passes between a node and the coordinator, either way. */
     List<Commit> concerning(int node) {
         if (self.map().directoryGroup().isOn(node)) return List.copyOf(latest.values());

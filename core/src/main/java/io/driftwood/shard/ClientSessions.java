@@ -90,14 +90,12 @@ final class ClientSessions {
         quota.add(session.replies.bytes() - before);
     }
 
-    /** @param isOldEntry a member that loaded a checkpoint of disk version 4, in place of this entry, has no last replies */
-    void fenced(ExpiredPrograms fence, boolean isOldEntry) {
+    void fenced(ExpiredPrograms fence) {
         for (int program : programs()) {
             if (!fence.excludes(program)) continue;
             NativeQueue replies = byProgram.remove(program).replies;
             quota.add(-replies.bytes());
-            if (isOldEntry) replies.clear();
-            else last.add(program, replies);
+            last.add(program, replies);
         }
     }
 

@@ -134,16 +134,13 @@ final class OutgoingMigrations {
     /**
      * Thaws an object whose copy has not been acknowledged. The destination may have saved one, or may yet, so what the body
      * pointed to stays pinned until it has answered. A shard that has no room for that leaves the object frozen.
-     *
-     * @param mayOverdraw not in an entry from before disk version 6, which must do what it did then
      */
-    void callOff(long id, boolean mayOverdraw) {
+    void callOff(long id) {
         Move move = moves.get(id);
         if (move == null || move.stage != Move.Stage.SAVE) return;
         int slot = Refs.slot(move.object);
         try {
-            if (mayOverdraw) mutator.withHalfOverdraft(() -> move.copy = copyReferences(slot));
-            else move.copy = copyReferences(slot);
+            mutator.withHalfOverdraft(() -> move.copy = copyReferences(slot));
         } catch (RequestFailure full) {
             mutator.rollBack();
             return;

@@ -32,7 +32,6 @@ final class Pins {
     private final Map<Integer, Integer> countByToken = new HashMap<>();
 
     private int rootBytes;
-    private int ticketsWithTokens;
 
     /**
      * @param endMs by the shard's clock
@@ -74,14 +73,12 @@ final class Pins {
         check(tickets.put(ticket.number(), ticket) == null, "T2: a ticket is issued once");
         byEnd.add(ticket);
         countByToken.merge(ticket.token(), 1, Integer::sum);
-        if (ticket.token() != NO_TOKEN) ticketsWithTokens++;
     }
 
     void remove(Ticket ticket) {
         check(tickets.remove(ticket.number()) != null, "T2: a ticket ends once");
         byEnd.remove(ticket);
         countByToken.computeIfPresent(ticket.token(), (_, count) -> count == 1 ? null : count - 1);
-        if (ticket.token() != NO_TOKEN) ticketsWithTokens--;
     }
 
     @Nullable
@@ -129,29 +126,21 @@ final class Pins {
 
     /** About what {@link #write} would take. It only reads counters. */
     long bytes() {
-        return rootBytes + (3L * Long.BYTES + (ticketsWithTokens == 0 ? 0 : Integer.BYTES)) * tickets.size();
+        return rootBytes + (3L * Long.BYTES + Integer.BYTES) * tickets.size();
     }
 
     void write(Writer out) {
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));
         out.list(
-                byEnd, (ticket, to) -> to.i64(ticket.number()).i64(ticket.ref()).i64(ticket.endMs()));
+                byEnd,
+                (ticket, to) -> to.i64(ticket.number())
+                        .i64(ticket.ref())
+                        .i64(ticket.endMs())
+                        .i32(ticket.token()));
     }
 
     void read(Reader in) {
         for (int left = in.count(12); left > 0; left--) setRoot(in.string(), in.i64());
-        for (int left = in.count(24); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64(), NO_TOKEN));
-    }
-
-    /** In the order of the tickets. They end a checkpoint's head, and are left out if no ticket has one, as before disk version 7. */
-    void writeTokens(Writer out) {
-        if (ticketsWithTokens > 0) for (Ticket ticket : byEnd) out.i32(ticket.token());
-    }
-
-    void readTokens(Reader in) {
-        for (Ticket ticket : List.copyOf(byEnd)) {
-            remove(ticket);
-            add(new Ticket(ticket.number(), ticket.ref(), ticket.endMs(), in.i32()));
-        }
+        for (int left = in.count(28); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64(), in.i32()));
     }
 }

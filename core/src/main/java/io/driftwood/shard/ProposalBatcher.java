@@ -204,7 +204,7 @@ final class ProposalBatcher implements GcLog {
 
     private void propose(Writer next) {
         byte[] bytes = next.array();
-        bytes[0] = (byte) (group.epoch() | RecordKind.SINCE_VERSION_5 | RecordKind.SINCE_VERSION_6);
+        bytes[0] = (byte) group.epoch();
         long nowMs = clockMs.getAsLong();
         if (applied == proposed) oldestSinceMs = nowMs;
         Bytes.putI64(bytes, 1, nowMs);

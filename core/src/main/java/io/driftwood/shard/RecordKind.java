@@ -6,8 +6,7 @@ import io.driftwood.wire.Reader;
 
 /**
  * What a shard's log entries are made of. An entry is {@code epoch:u8 clockMs:i64 limitBytes:i64} and then records,
- * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on. The epoch's byte
- * also has {@link #SINCE_VERSION_5} and {@link #SINCE_VERSION_6}.
+ * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on.
  */
 enum RecordKind implements Coded {
     /** {@code program:i32} and the body of a WRITE frame. */
@@ -31,13 +30,8 @@ enum RecordKind implements Coded {
     CALL_OFF(12),
     /** {@code count:i32}: where the epoch's generations begin (H2). It is the first record of the epoch's first entry. */
     EPOCH_START(13),
-    /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. Since disk version 7. */
+    /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. */
     WRITE_WITH_TOKEN(14);
-
-    /** Set in the first byte of every entry that was made since that version of the disk's format. */
-    static final int SINCE_VERSION_5 = 0x80;
-
-    static final int SINCE_VERSION_6 = 0x40;
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -183,7 +183,7 @@ public final class Shard implements StateMachine {
             case WRITE_WITH_TOKEN -> applyWrite(record.i32(), record.i32(), record);
             case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
             case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
-            case CALL_OFF -> state.outgoing.callOff(record.i64(), state.entryVersion >= 6);
+            case CALL_OFF -> state.outgoing.callOff(record.i64());
             case DELIVER -> state.participant.applyDeliveries(record);
             case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));

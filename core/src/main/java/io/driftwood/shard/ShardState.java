@@ -39,9 +39,6 @@ final class ShardState implements RootProvider {
 
     long entries;
 
-    /** The disk version under which the entry that is being applied was logged. */
-    int entryVersion;
-
     ShardState(int id, ShardContext context) {
         observer = context.observer();
         heap = new Heap(id);
@@ -61,11 +58,7 @@ final class ShardState implements RootProvider {
     void applyHeader(Reader entry) {
         observer.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
-        int first = entry.u8();
-        int epoch = first & ~(RecordKind.SINCE_VERSION_5 | RecordKind.SINCE_VERSION_6);
-        entryVersion = (first & RecordKind.SINCE_VERSION_6) != 0 ? 6 : first == epoch ? 4 : 5;
-        collector.edges().beginEntry(entryVersion);
-        if (entryVersion >= 6) heap.shareGenerations();
+        int epoch = entry.u8();
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);
             collector.giveUpCycle();
@@ -102,7 +95,7 @@ final class ShardState implements RootProvider {
 
     @Override
     public void fenced(ExpiredPrograms fence) {
-        sessions.fenced(fence, entryVersion == 4);
+        sessions.fenced(fence);
         home.fenced(fence);
     }
 
@@ -126,7 +119,6 @@ final class ShardState implements RootProvider {
         outbox.write(out.next());
         home.write(out.next());
         sessions.last.write(out.next());
-        pins.writeTokens(out.next());
         return out;
     }
 
@@ -144,7 +136,6 @@ final class ShardState implements RootProvider {
         claims.read(in);
         outbox.read(in);
         home.read(in);
-        if (in.hasMore()) sessions.last.read(in); // Disk version 4 has none.
-        if (in.hasMore()) pins.readTokens(in);
+        sessions.last.read(in);
     }
 }

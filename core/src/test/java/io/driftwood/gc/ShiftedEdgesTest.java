@@ -1,6 +1,5 @@
 package io.driftwood.gc;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.heap.Heap;
@@ -46,15 +45,6 @@ class ShiftedEdgesTest {
             assertTrue(told.containsAll(lost), "round " + round);
             assertTrue(told.size() <= lost.size() + 100 * edits, told.size() + " told, of " + lost.size() + " lost");
         }
-    }
-
-    /** A member that replays an old log must end where one that took its checkpoint from the old build is. */
-    @Test
-    void butInALogOfVersion5AnEdgeThatShiftsIsLost() {
-        List<Long> before = fresh(WIDTH);
-        edges.beginEntry(5);
-        assertEquals(Set.copyOf(before), toldByReplacing(before, before.subList(1, WIDTH)));
-        assertEquals(Set.copyOf(before), toldBySpending(before, before.subList(1, WIDTH)));
     }
 
     private void edit(List<Long> fields) {

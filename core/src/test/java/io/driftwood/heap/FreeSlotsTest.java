@@ -34,7 +34,6 @@ class FreeSlotsTest {
 
     @Test
     void theyTakeLittleWhateverTheirGenerationsAndHoweverSurvivorsAreScattered() {
-        heap.shareGenerations();
         for (int round = 0; round < 10; round++) {
             resize(50_000);
             resize(round < 9 ? 25_000 : 1000);
@@ -46,7 +45,6 @@ class FreeSlotsTest {
         assertTrue(heap.freeSlotBytes() < heap.slotCount() / 3, heap.freeSlotBytes() + " bytes");
     }
 
-    /** Each round begins to share at some point, which may be before, during or after a checkpoint. */
     @Test
     void aMemberThatLoadsACheckpointGivesOutTheSameReferencesAndNoneTwice() {
         for (int round = 0; round < 100; round++) {
@@ -75,7 +73,6 @@ class FreeSlotsTest {
 
     @Test
     void anObjectThatComesAndGoesDoesNotAgeItsNeighbours() {
-        heap.shareGenerations();
         resize(640);
         resize(0);
         for (int i = 0; i < 1000; i++) heap.free(Refs.slot(heap.create()));
@@ -85,7 +82,6 @@ class FreeSlotsTest {
 
     @Test
     void aRetiredSlotIsNeitherUsedAgainNorRetiresOthers() {
-        heap.shareGenerations();
         resize(640);
         resize(0);
         long first = heap.create();
@@ -98,7 +94,6 @@ class FreeSlotsTest {
     }
 
     private void change(int most) {
-        if (random.nextInt(30) == 0) run(Heap::shareGenerations);
         resize(Math.max(0, held.size() + random.nextInt(-most, most)));
     }
 

@@ -206,7 +206,7 @@ class HeapTest {
     }
 
     private void assertSnapshotIsOfOneInstant(Runnable change) {
-        byte[] before = contents(heap);
+        byte[] before = replicated(heap);
         Writer out = new Writer();
         heap.writeHead(out);
         HeapSnapshot snapshot = heap.beginSnapshot();
@@ -216,7 +216,16 @@ class HeapTest {
         Reader in = Reader.of(out.toArray());
         copy.readHead(in);
         while (in.hasMore()) copy.readSlot(in);
-        assertArrayEquals(before, contents(copy));
+        assertArrayEquals(before, replicated(copy));
         copy.close();
+    }
+
+    /** H6: of the free slots in a word, only the highest generation counts. */
+    private static byte[] replicated(Heap of) {
+        Writer all = new Writer();
+        of.writeHead(all);
+        for (int slot = 0; slot < of.slotCount(); slot++) if (of.live().get(slot)) of.writeSlot(slot, all);
+        of.writeSlots(all);
+        return all.toArray();
     }
 }

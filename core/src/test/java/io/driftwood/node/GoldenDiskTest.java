@@ -24,13 +24,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The data directories in golden/disk: the latest versions' give the right answers, and the others are refused. */
+/** The data directories in golden/disk: the current version's give the right answers, and the others are refused. */
 class GoldenDiskTest {
     /** Every operation is used twice: before the last checkpoint, and in the log after it. */
     private static final List<String> HALVES = List.of("checkpointed", "logged");
 
     private static final int VERSION = currentVersion();
-    private static final int OLDEST_READ_VERSION = 4;
+
+    /** The formats that releases have had. */
+    private static final List<Integer> RELEASED = List.of(2, 3, 7);
 
     private static int currentVersion() {
         try (TestCluster cluster = TestCluster.of(3)) {
@@ -50,9 +52,9 @@ class GoldenDiskTest {
     }
 
     @Test
-    void eachVersionThatIsReadGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
+    void theCurrentVersionGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
         assertTrue(Files.exists(sample(VERSION)), "disk version " + VERSION + " has no sample: run tools/golden");
-        for (int version = OLDEST_READ_VERSION; version <= VERSION; version++) replay(version);
+        replay(VERSION);
     }
 
     private static void replay(int version) throws IOException {
@@ -67,12 +69,13 @@ class GoldenDiskTest {
 
     @Test
     void everyEarlierVersionIsRefusedAndLeftAlone() throws IOException {
-        for (int version = 1; version < OLDEST_READ_VERSION; version++) {
+        for (int version : RELEASED) {
             try (TestCluster cluster = new TestCluster(2)) {
                 cluster.giveFiles("n1", read(version, "n1"));
                 String why = String.valueOf(assertThrows(StorageException.class, () -> cluster.start("n1"))
                         .getMessage());
                 assertTrue(why.contains("format " + version) && why.contains("format " + VERSION), why);
+                assertTrue(why.contains("driftwood convert"), why);
                 cluster.run(1000 * MS);
                 assertEquals(asText(read(version, "n1")), asText(cluster.files("n1")));
             }

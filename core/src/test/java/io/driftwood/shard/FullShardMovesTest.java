@@ -7,30 +7,21 @@ import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** T4: a full shard's moves to a silent one. To call one off takes room for a copy of the object's references. */
-class FullShardMovesTest implements ShardObserver {
+class FullShardMovesTest {
     private static final int LIMIT_BYTES = 64 << 10;
 
     private final Rig rig = new Rig(LIMIT_BYTES);
-    private final List<byte[]> entries = new ArrayList<>();
 
     @AfterEach
     void close() {
         rig.close();
-    }
-
-    @Override
-    public void applying(int shard, long count, byte[] entry, int offset, int length) {
-        entries.add(Arrays.copyOfRange(entry, offset, offset + length));
     }
 
     @Test
@@ -62,19 +53,6 @@ class FullShardMovesTest implements ShardObserver {
         assertTrue(Arrays.stream(rig.leader.pins())
                 .flatMap(pin -> Arrays.stream(rig.leader.edges(pin)))
                 .anyMatch(ref -> ref == target));
-    }
-
-    @Test
-    void aLogOfVersion5LeavesItFrozenAsItDid() {
-        rig.leaderObserver = this;
-        stuckObject(1);
-        Shard old = rig.newMember();
-        for (byte[] entry : entries) {
-            entry[0] = (byte) RecordKind.SINCE_VERSION_5;
-            old.apply(Reader.of(entry));
-        }
-        assertEquals(rig.leader.objects().length - 1, old.objects().length, "it has made no copy");
-        old.close();
     }
 
     private long stuckObject(int refs) {

@@ -51,7 +51,7 @@ public record MemberStatus(
 
     /** Whether its copy has writes that a forced recovery has left out, and waits to be given up: see {@link Replication#giveUp}. */
     public boolean isLeftOut() {
-        return problem.startsWith(OvertakenCopy.LEFT_OUT) || problem.startsWith(OvertakenCopy.MAY_BE_LEFT_OUT);
+        return problem.startsWith(OvertakenCopy.LEFT_OUT);
     }
 
     /** Whether a recovery needs its vote, and would replace such writes. */

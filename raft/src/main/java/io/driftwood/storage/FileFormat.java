@@ -11,11 +11,8 @@ import java.util.zip.CRC32C;
  * The checksum tells another version's file, which must be left alone, from a corrupt one, which is repaired.
  */
 final class FileFormat {
-    static final int VERSION = 7;
+    static final int VERSION = 8;
     static final int STAMP_BYTES = 12;
-
-    /** Versions 5 and 6 only added kinds of record, and each a flag on entries that go by its rules. Version 7 added one, and the tickets' tokens. */
-    private static final int OLDEST_READ_VERSION = 4;
 
     private static final int MAGIC = 0x44575244; // "DRWD"
 
@@ -29,10 +26,13 @@ final class FileFormat {
     boolean hasStamp(ByteBuffer buffer, String file) {
         if (!startsWithMagic(buffer, 0) || buffer.getInt(8) != checksum(buffer, 0, 8, 0)) return false;
         int version = buffer.getInt(4);
-        if (version >= OLDEST_READ_VERSION && version <= VERSION) return true;
-        throw new StorageException(("the data directory's file %s is in format %d, and this Driftwood reads format %d:"
-                        + " keep it, and run the release that wrote it. See Upgrading in docs/operations.md")
-                .formatted(file, version, VERSION));
+        if (version == VERSION) return true;
+        String remedy = version < VERSION
+                ? "stop every node, and bring the cluster's data over with `driftwood convert`"
+                : "run the release that wrote it";
+        throw new StorageException(("the data directory's file %s is in format %d, and this Driftwood reads format %d."
+                        + " Nothing has been changed: %s. See Upgrading in docs/operations.md")
+                .formatted(file, version, VERSION, remedy));
     }
 
     static boolean startsWithMagic(ByteBuffer buffer, int at) {

@@ -22,8 +22,7 @@ public final class Storage {
 
     private static final String UNREADABLE = "can't read its disk, and keeps trying: ";
 
-    /** The record of the newest segment's sequence number. It follows that segment's first sync. A byte after the number says
-     * that there is an {@link EndRecord} by now, which earlier releases did not keep. */
+    /** The record of the newest segment's sequence number. It follows that segment's first sync, so with it there is an {@link EndRecord}. */
     private static final String HEAD_RECORD = "head";
 
     private static final long MAX_BEHIND_NS = 1_000_000_000;
@@ -96,8 +95,7 @@ public final class Storage {
         byte[] head = records.get(HEAD_RECORD);
         hadHeadRecord = head != null;
         long noted = head == null ? 0 : Reader.of(head).i64();
-        hasLostItsEnd = noted > Segment.sequenceOf(found.end())
-                || !end.vouchesFor(found.end(), head != null && head.length > Long.BYTES);
+        hasLostItsEnd = noted > Segment.sequenceOf(found.end()) || !end.vouchesFor(found.end(), hadHeadRecord);
         if (hasLostItsEnd)
             LOG.error("The newest part of the log is missing, or the record of its end is. This counts as a lost disk");
         long sequence = Math.max(Math.max(noted, end.foundSequence()), found.highestSequence()) + 1;
@@ -144,8 +142,8 @@ public final class Storage {
     }
 
     /**
-     * S12. Without this record, which follows a disk's very first batch, a log that has lost its end can pass for one of a release
-     * that kept no {@link EndRecord}.
+     * S12. Without this record, which follows a disk's very first batch, a log that has lost its end can pass for one that
+     * has yet to write its first {@link EndRecord}.
      */
     public boolean hadHeadRecord() {
         return hadHeadRecord;
@@ -433,7 +431,7 @@ public final class Storage {
     }
 
     private void noteHead() {
-        byte[] sequence = new Writer().i64(log.headSequence()).bool(true).toArray();
+        byte[] sequence = new Writer().i64(log.headSequence()).toArray();
         log.whenDurable(log.position(), () -> records.put(HEAD_RECORD, sequence, () -> {}));
     }
 

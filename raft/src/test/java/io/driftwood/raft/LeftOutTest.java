@@ -5,10 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
-import io.driftwood.raft.config.Lineage;
-import io.driftwood.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,39 +58,6 @@ class LeftOutTest {
         cluster.cuts.clear();
         cluster.run(5000);
         assertFalse(cluster.node(leader).status() != null, () -> "" + status(cluster, leader));
-    }
-
-    /** A configuration of disk version 4 has no forks. */
-    @Test
-    void aCopyThatCannotBeComparedIsKeptAndSaysSo() {
-        Cluster cluster = new Cluster(1, 6, 3, ReplicationSettings.SMALL);
-        forceApart(cluster);
-        Member member = cluster.node(1).member();
-        member.overtaken().compareWith(new Configuration(1, List.of(), List.of(), "", Lineage.NONE, List.of()));
-        MemberStatus status = status(cluster, 1);
-        assertTrue(status.isLeftOut() && status.problem().contains("disk version 4"), status::toString);
-
-        cluster.cuts.clear();
-        cluster.run(5000);
-        assertTrue(status(cluster, 2).problem().contains("has left out"), () -> "" + status(cluster, 2));
-    }
-
-    /** It had fallen behind before the recovery, so it has nothing that the group lacks. */
-    @Test
-    @KnownBug("tester-tools-14")
-    void oneThatWasOnlyBehindNeedsNoOperator() {
-        Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
-        cluster.run(500);
-        cluster.isolate(1);
-        cluster.run(1500);
-        cluster.forceOn(List.of(2, 3, 4));
-        cluster.settle();
-        Configuration now = cluster.node(2).member().committed().configuration();
-        cluster.node(1)
-                .member()
-                .overtaken()
-                .compareWith(new Configuration(1, now.voters(), List.of(), now.loss(), now.lineage(), List.of()));
-        assertFalse(status(cluster, 1).isLeftOut(), () -> "" + status(cluster, 1));
     }
 
     /** Returns the last entry that the two have confirmed. */

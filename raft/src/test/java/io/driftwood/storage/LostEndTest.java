@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -84,18 +83,6 @@ class LostEndTest {
         while (rig.storage.durable() == durable) rig.loop.run(10_000, rig.storage::flush);
         Storage found = rig.restart(disk -> disk.files().put("log-1", log)).storage;
         assertTrue(found.hasLostItsEnd() || found.group(1).lastIndex() == 2);
-    }
-
-    @Test
-    void aDirectoryFromBeforeThereWasSuchARecordIsWhole() {
-        rig.append(1, 3);
-        Rig next = rig.restart(disk -> {
-            loseTheRecord(disk);
-            disk.files().putAll(Storage.recordFiles("head", new Writer().i64(1).toArray(), disk.blockBytes()));
-        });
-        assertFalse(next.storage.hasLostItsEnd());
-        next.settle();
-        assertTrue(next.restart(LostEndTest::loseTheRecord).storage.hasLostItsEnd());
     }
 
     @Test

@@ -14,7 +14,7 @@ import io.driftwood.wire.Writer;
  * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
  */
 record Hello(Role role, String advertised, String token, long process) {
-    static final int VERSION = 8;
+    static final int VERSION = 9;
     static final int MAX_BYTES = 1024;
 
     /** Begins a refusal that may not hold for long. */

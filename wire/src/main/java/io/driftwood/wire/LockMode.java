@@ -6,7 +6,7 @@ public enum LockMode implements Coded {
     EXCLUSIVE(1),
     /**
      * Exclusive, for a transaction that unlinks something and makes nothing. Its before-image may pass the shard's limit by
-     * a little, or a full heap could not be emptied. Since disk version 7, so a prepare in an older log does what it did.
+     * a little, or a full heap could not be emptied.
      */
     TO_UNLINK(2);
 

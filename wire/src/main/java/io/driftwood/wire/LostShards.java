@@ -14,7 +14,6 @@ import java.util.List;
 public record LostShards(int firstId, int lastId, boolean awaited, int lastEvicted, List<LeftOutCopy> leftOut) {
     private static final int AWAITED = 1;
 
-    /** The maps of disk version 4 end without that id, and without the list. */
     private static final int HAS_EVICTED = 2;
 
     private static final int HAS_LEFT_OUT = 4;

@@ -174,18 +174,6 @@ public final class Coordinator {
         editor.heard(report);
     }
 
-    /**
-     * H5. Disk version 4 kept no word of whether a forced recovery lost writes, and programs guard against a loss only if the map
-     * has evicted someone. The first program was of that time, and can't be running.
-     */
-    public void assumeLoss() {
-        if (state.map().lost().lastEvicted() != 0 || editor.isBusy()) return;
-        editor.edit(
-                map -> map.withLost(
-                        map.lost().withLastEvicted(Math.max(1, map.lost().lastEvicted()))),
-                leases::evictedByMap);
-    }
-
     /** Those that have had the time to report, and have not. */
     public List<ClusterMap.NodeEntry> silentNodes() {
         long silenceNs = host.settings().silenceNs(state.map().nodes().size());

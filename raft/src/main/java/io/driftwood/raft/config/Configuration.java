@@ -17,7 +17,7 @@ public record Configuration(
         int epoch, List<Identity> voters, List<Identity> learners, String loss, Lineage lineage, List<Fork> forks) {
     public static final Configuration NONE = founding(List.of());
 
-    /** Set in the byte of the epoch if forks follow. Disk version 4 has none. */
+    /** Set in the byte of the epoch if forks follow. */
     private static final int HAS_FORKS = 0x80;
 
     public static Configuration founding(List<Identity> founders) {
@@ -51,11 +51,6 @@ public record Configuration(
 
     public Configuration withVoter(Identity member) {
         return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage, forks);
-    }
-
-    /** Whether the group was forced on under disk version 4. Under any later one, its first recovery leaves a fork in epoch 0. */
-    public boolean hasUnrecordedRecovery() {
-        return epoch > 0 && forks.stream().noneMatch(fork -> fork.epoch() == 0);
     }
 
     public Configuration withLineage(Lineage next) {

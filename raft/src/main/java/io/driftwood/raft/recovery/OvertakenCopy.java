@@ -17,11 +17,6 @@ public final class OvertakenCopy {
     /** What {@link #problem} begins with. */
     public static final String LEFT_OUT = "it has TWO PASTS: a forced recovery has left out";
 
-    /** Or this, if the recovery left no {@link Fork} to compare with. */
-    public static final String MAY_BE_LEFT_OUT =
-            "it may have TWO PASTS: a recovery that was forced under disk version 4"
-                    + " kept no record of whether it left out";
-
     /** What it says if that holds up a recovery. */
     public static final String WITHHOLDS_VOTE = "It does not vote, so the recovery waits.";
 
@@ -29,7 +24,6 @@ public final class OvertakenCopy {
     private boolean isReplaceable;
     private int comparedEpoch;
     private long leftOutIndex;
-    private boolean isFromVersion4;
     private boolean isGivenUp;
     private boolean withholdsVote;
     private int forkedEpoch = -1;
@@ -67,8 +61,7 @@ public final class OvertakenCopy {
     /** The copy's last entry that may have been confirmed, if the log that the group went on from lacks it; or 0. */
     private long lastLeftOutBy(List<Fork> forks) {
         int epoch = log.configuration().epoch();
-        isFromVersion4 = forks.stream().allMatch(each -> each.epoch() > epoch);
-        // Or else, with no fork in this epoch, the group went on from an earlier one.
+        // With no fork in this epoch, the group went on from an earlier one.
         Fork fork = forks.stream()
                 .filter(each -> each.epoch() == epoch)
                 .findFirst()
@@ -107,7 +100,7 @@ public final class OvertakenCopy {
     }
 
     public String problem() {
-        return (isFromVersion4 ? MAY_BE_LEFT_OUT : LEFT_OUT) + " entries of this copy, up to " + leftOutIndex
+        return LEFT_OUT + " entries of this copy, up to " + leftOutIndex
                 + ", whose writes may have been confirmed. "
                 + (withholdsVote ? WITHHOLDS_VOTE + " " : "")
                 + "The copy is kept, and no cycle runs. See 'Two pasts' in docs/operations.md";
