@@ -10,6 +10,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | id | what went wrong | |
 |---|---|---|
 | [collector-1](collector-1.md) | live objects were freed, with no fault | fixed |
+| [config-file-forms](config-file-forms.md) | a comment after `host` put three copies on one rack, and one after `data` started an empty node | fixed |
+| [get-misreads-keys](get-misreads-keys.md) | `get` showed another key's value | fixed |
+| [spring-environment](spring-environment.md) | an operator's `DRIFTWOOD_SEEDS` sent a Spring application to another cluster | fixed |
+| [unsynced-files](unsynced-files.md) | a power cut could empty new credentials, or let a local cluster be founded again | fixed |
 | [client-14](client-14.md) | a write landed after its program had been told that it expired | fixed |
 | [shards-1](shards-1.md) | an expired program's write landed after its successor had read that it did not | fixed |
 | [client-4](client-4.md) | an interrupted receive took a message, which was lost at close | fixed |

@@ -3,8 +3,9 @@ package io.driftwood.admin;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.driftwood.transport.Address;
+import io.driftwood.transport.AddressLists;
+import io.driftwood.transport.TextFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,6 @@ public final class ClusterOptions {
     @Option(
             names = "--seeds",
             paramLabel = "HOST:PORT",
-            split = ",",
             description = "Any nodes of the cluster. Default: DRIFTWOOD_SEEDS, or the local cluster.")
     private @Nullable List<String> seeds;
 
@@ -48,14 +48,31 @@ public final class ClusterOptions {
     /** A cluster that the command names by its directory is not the one that the environment speaks of. */
     private @Nullable String fromEnvironment(String variable) {
         String value = given == null ? System.getenv(variable) : null;
-        return value == null || value.isBlank() ? null : value;
+        return value == null || value.isBlank() ? null : value.strip();
     }
 
     /** Null for a local cluster. */
     private @Nullable List<String> namedSeeds() {
         if (seeds != null && given != null) throw new CommandException("give --seeds or --dir, not both");
         String variable = fromEnvironment("DRIFTWOOD_SEEDS");
-        return seeds != null || variable == null ? seeds : List.of(variable.split(",", -1));
+        if (seeds != null) return parse("--seeds", String.join(",", seeds));
+        return variable == null ? null : parse("DRIFTWOOD_SEEDS", variable);
+    }
+
+    /** The seeds that the local cluster in this directory has noted. */
+    public static List<String> readSeeds(Path directory) {
+        Path file = directory.resolve(SEEDS_FILE);
+        return parse(file.toString(), TextFiles.read(file).replaceAll("#.*", ""));
+    }
+
+    private static List<String> parse(String source, String text) {
+        try {
+            List<Address> addresses = AddressLists.parse(text);
+            if (addresses.isEmpty()) throw new CommandException(source + " has no address");
+            return addresses.stream().map(Address::toString).toList();
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(source + ": " + e.getMessage());
+        }
     }
 
     public List<String> seeds() {
@@ -65,11 +82,7 @@ public final class ClusterOptions {
         if (!Files.exists(file))
             throw new CommandException("there is no cluster in " + directory()
                     + ". Give --seeds, or start one with `driftwood cluster up`");
-        try {
-            return Files.readAllLines(file);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return readSeeds(directory());
     }
 
     /** Null if the cluster is not secured. */

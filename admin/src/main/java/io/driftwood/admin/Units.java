@@ -13,14 +13,17 @@ public final class Units {
     private Units() {}
 
     public static long parseBytes(String text) {
-        Matcher size = SIZE.matcher(text.toLowerCase(Locale.ROOT));
+        Matcher size = SIZE.matcher(text.strip().toLowerCase(Locale.ROOT));
         if (!size.matches()) throw new IllegalArgumentException("'" + text + "' is not a size such as 512m or 8g");
+        // Whoever writes 512 or 6144 means megabytes, and 6 gigabytes.
+        if (text.strip().matches("[\\d.]+") && Double.parseDouble(size.group(1)) < 1 << 20)
+            throw new IllegalArgumentException("'" + text + "' is not a size: it needs a unit, as in 512m or 8g");
         int shift = size.group(2).isEmpty() ? 0 : 10 * (1 + "kmgt".indexOf(size.group(2)));
         return (long) (Double.parseDouble(size.group(1)) * (1L << shift));
     }
 
     public static Duration parseTime(String text) {
-        Matcher time = TIME.matcher(text);
+        Matcher time = TIME.matcher(text.strip());
         if (!time.matches())
             throw new IllegalArgumentException("'" + text + "' is not a time such as 500ms, 30s or 10m");
         long unitMs = switch (time.group(2)) {

@@ -7,6 +7,7 @@ import io.driftwood.admin.StoredMap;
 import io.driftwood.admin.Table;
 import io.driftwood.admin.Types;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Shows an object, a named root or a key of a map, or lists the roots.")
@@ -36,15 +38,37 @@ final class GetCommand implements Runnable {
             description = "If that is a map: a key, with a word for each part of a record.")
     private List<String> key = new ArrayList<>();
 
+    @Option(names = "--root", description = "It is a root's name, though it looks like a reference.")
+    private boolean isRoot;
+
+    @Option(names = "--ref", description = "It is a reference, though a root has that name.")
+    private boolean isRef;
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public void run() {
         String name = what;
+        if (isRoot && isRef) throw new CommandException("give --root or --ref, not both");
         if (name == null) asProgram(GetCommand::listRoots);
-        else if (name.matches("\\d+:\\d+:\\d+")) show(Refs.parse(name));
+        else if (isRef || (!isRoot && isReference(name))) show(Refs.parse(name));
         else asProgram(scope -> showRoot(scope, name));
+    }
+
+    /** A root may be named for a time of day, such as 12:30:15. */
+    private boolean isReference(String name) {
+        if (!name.matches("\\d+:\\d+:\\d+")) return false;
+        try (Driftwood heap = cluster.visit();
+                Scope scope = heap.scope()) {
+            if (scope.getRoot(name) != null)
+                throw new CommandException("'" + name + "' is a root's name, and could be a reference too."
+                        + " Say which you mean, with --root or --ref");
+        } catch (DriftwoodException outOfReach) {
+            // An object can be shown while no program can join.
+            System.err.println("The roots can't be read, so '" + name + "' is taken for a reference.");
+        }
+        return true;
     }
 
     private void asProgram(Consumer<Scope> work) {

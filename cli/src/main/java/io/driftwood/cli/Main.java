@@ -7,6 +7,8 @@ import io.driftwood.bench.DemoCommand;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
+import io.driftwood.transport.AddressLists;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
@@ -59,6 +61,12 @@ public final class Main {
     boolean version;
 
     public static void main(String[] args) {
+        try {
+            for (String argument : args) Arguments.checkDecoded(argument);
+        } catch (IllegalArgumentException e) {
+            System.err.println("driftwood: " + e.getMessage());
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         // A node lives long, so it does not load the other commands.
         if (args.length > 0 && args[0].equals("node"))
             System.exit(commandLine(new NodeCommand())
@@ -72,7 +80,9 @@ public final class Main {
         line.getCommandSpec().version("driftwood " + Main.class.getPackage().getImplementationVersion());
         addHelp(line);
         return line.registerConverter(Duration.class, converter(Units::parseTime))
-                .registerConverter(Address.class, converter(Address::parse))
+                .registerConverter(Address.class, converter(AddressLists::parseOne))
+                .registerConverter(Path.class, converter(Arguments::path))
+                .setExpandAtFiles(false) // Or a key that begins with @ would be replaced by the words of a file.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpAutoWidth(true)
                 .setParameterExceptionHandler(Main::badUsage)

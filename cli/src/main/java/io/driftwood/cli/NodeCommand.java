@@ -12,25 +12,25 @@ import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
+import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
-import java.io.IOException;
-import java.io.Reader;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(name = "node", description = "Runs one node, until SIGTERM stops it gracefully.")
@@ -70,9 +70,8 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--seeds",
             paramLabel = "HOST:PORT",
-            split = ",",
             description = "Three to five nodes, as they advertise themselves. Give every node the same list.")
-    private List<Address> seeds = new ArrayList<>();
+    private List<String> seeds = new ArrayList<>();
 
     @Option(
             names = "--host",
@@ -170,10 +169,10 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         if (printsMaxHeap) {
-            System.out.println(MaxHeapSize.option(withConfig().settings().maxJavaHeapBytes()));
+            System.out.println(MaxHeapSize.option(withConfig(_ -> {}).settings().maxJavaHeapBytes()));
             return;
         }
-        NodeCommand merged = withConfig();
+        NodeCommand merged = withConfig(LoggerFactory.getLogger(Server.class)::warn);
         ServerSettings settings = merged.settings();
         JvmTuning.begin(settings.maxJavaHeapBytes(), merged.loopCore);
         Server server = Server.start(settings);
@@ -223,33 +222,37 @@ final class NodeCommand implements Runnable {
         });
     }
 
-    /** Parses the file's settings as flags, followed by the real flags. */
-    NodeCommand withConfig() {
+    /** Sets each option that the file has and no flag has. */
+    NodeCommand withConfig(Consumer<String> warnings) {
         if (config == null) return this;
-        var properties = new Properties();
-        try (Reader in = Files.newBufferedReader(config)) {
-            properties.load(in);
-        } catch (IOException e) {
-            throw new CommandException("cannot read " + config);
+        var file = new ConfigFile(config, warnings);
+        CommandSpec options = Objects.requireNonNull(spec);
+        var flags = options.commandLine().getParseResult();
+        for (String name : file.names()) {
+            OptionSpec option = options.optionsMap().get("--" + name);
+            if (option == null || option.hidden() || option.usageHelp() || name.equals("config"))
+                throw new CommandException(
+                        config + " has a setting named '" + name
+                                + "', and there is none. Each line is `name = value`, for an option of `driftwood node --help`");
+            if (!flags.hasMatchedOption(option)) file.give(name, value -> option.setValue(parse(option, value)));
         }
-        var parsed = Objects.requireNonNull(spec).commandLine().getParseResult();
-        List<String> args = new ArrayList<>();
-        for (String key : properties.stringPropertyNames()) {
-            if (spec.findOption("--" + key) == null || key.equals("config"))
-                throw new CommandException(config + " has a setting named '" + key + "', and there is none");
-            if (!parsed.hasMatchedOption("--" + key))
-                args.add("--" + key + "=" + properties.getProperty(key).strip());
+        return this;
+    }
+
+    /** As the flag would be. */
+    private static Object parse(OptionSpec option, String value) {
+        try {
+            return Main.commandLine(new NodeCommand())
+                    .parseArgs(option.longestName() + "=" + value)
+                    .matchedOption(option.longestName())
+                    .getValue();
+        } catch (ParameterException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
         }
-        for (var option : parsed.matchedOptionsSet()) {
-            for (String value : option.stringValues()) args.add(option.longestName() + "=" + value);
-        }
-        var merged = new NodeCommand();
-        Main.commandLine(merged).parseArgs(args.toArray(String[]::new));
-        return merged;
     }
 
     private LeaseRange leaseRange() {
-        if (lease.equals("never")) return LeaseRange.NEVER;
+        if (lease.equalsIgnoreCase("never")) return LeaseRange.NEVER;
         String[] ends = lease.split("\\.\\.", 2);
         return new LeaseRange(
                 Units.parseTime(ends[0]).toMillis(),
@@ -266,7 +269,9 @@ final class NodeCommand implements Runnable {
 
     ServerSettings settings() {
         if (data == null) throw new CommandException("a node needs --data, a directory of its own");
-        if (seeds.isEmpty())
+        DataDirectory.checkNoneIsLeftBeside(data);
+        List<Address> addresses = AddressLists.parse(String.join(",", seeds));
+        if (addresses.isEmpty())
             throw new CommandException(
                     "a node needs --seeds. For a cluster on this machine, try `driftwood cluster up`");
         if (cluster == null)
@@ -274,8 +279,8 @@ final class NodeCommand implements Runnable {
         NodeSettings node = NodeSettings.of(
                         cluster,
                         Objects.requireNonNullElse(advertise, listen).toString(),
-                        host == null ? machineName() : host,
-                        seeds.stream().map(Address::toString).toList(),
+                        host == null ? machineName() : host.strip(),
+                        addresses.stream().map(Address::toString).toList(),
                         memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
                 .withElectionNs(election.toNanos())
                 .with(storage())

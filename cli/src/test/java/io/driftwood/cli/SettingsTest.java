@@ -29,7 +29,7 @@ class SettingsTest {
         var command = new NodeCommand();
         Main.commandLine(command)
                 .parseArgs("--config", file.toString(), "--seeds", "a:7400,b:7400,c:7400", "--lease=never", "--host=h");
-        ServerSettings settings = command.withConfig().settings();
+        ServerSettings settings = command.withConfig(_ -> {}).settings();
         assertEquals(List.of("a:7400", "b:7400", "c:7400"), settings.node().seeds());
         assertEquals(3L << 29, settings.node().memoryLimitBytes());
         assertEquals(60_000_000_000L, settings.node().directory().graceNs());

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.transport.Address;
+import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.Utf8;
 import java.nio.file.Path;
@@ -47,12 +48,16 @@ public final class Options {
     }
 
     public static Options seeds(List<String> addresses) {
-        if (addresses.isEmpty()) throw new BadArgumentException("give the address of at least one node");
-        List<String> each = addresses.stream()
-                .flatMap(joined -> Stream.of(joined.split(",", -1)))
-                .map(String::strip)
-                .toList();
-        each.forEach(Options::checkAddress);
+        List<String> each;
+        try {
+            each = addresses.stream()
+                    .flatMap(joined -> AddressLists.parse(joined).stream())
+                    .map(Address::toString)
+                    .toList();
+        } catch (IllegalArgumentException e) {
+            throw new BadArgumentException(String.valueOf(e.getMessage()));
+        }
+        if (each.isEmpty()) throw new BadArgumentException("give the address of at least one node, as host:port");
         return new Options(each);
     }
 

@@ -1,14 +1,13 @@
 package io.driftwood.transport;
 
+import static io.driftwood.transport.CredentialTexts.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -66,15 +65,16 @@ public final class Credentials {
     /** A program's or an operator's, from the authority's certificate in PEM form and a token. */
     public static Credentials ofToken(String authorityPem, String token) {
         try {
-            return new Credentials(client(authorityPem).build(), null, token.strip(), List.of(), List.of());
-        } catch (SSLException e) {
+            return new Credentials(
+                    client(authorityPem).build(), null, CredentialTexts.token(token), List.of(), List.of());
+        } catch (SSLException | IllegalArgumentException e) {
             throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
         }
     }
 
     /** From the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public static Credentials ofToken(Path directory) {
-        Credentials credentials = ofToken(read(directory, AUTHORITY_FILE), read(directory, TOKEN_FILE));
+        Credentials credentials = ofToken(read(directory, AUTHORITY_FILE), CredentialTexts.readToken(directory));
         credentials.tokenDirectory = directory;
         return credentials;
     }
@@ -87,8 +87,7 @@ public final class Credentials {
     void readTokenAgain() {
         if (tokenDirectory == null) return;
         try {
-            String latest = read(tokenDirectory, TOKEN_FILE).strip();
-            if (!latest.isEmpty()) token = latest;
+            token = CredentialTexts.readToken(tokenDirectory);
         } catch (IllegalArgumentException e) {
             LOG.debug("the token cannot be read again, so the last one stays", e);
         }
@@ -111,14 +110,8 @@ public final class Credentials {
                             .protocols("TLSv1.3")
                             .build(),
                     "",
-                    read(directory, PROGRAM_DIGESTS_FILE)
-                            .lines()
-                            .map(String::strip)
-                            .toList(),
-                    read(directory, OPERATOR_DIGESTS_FILE)
-                            .lines()
-                            .map(String::strip)
-                            .toList());
+                    CredentialTexts.readDigests(directory, PROGRAM_DIGESTS_FILE),
+                    CredentialTexts.readDigests(directory, OPERATOR_DIGESTS_FILE));
         } catch (SSLException e) {
             throw new IllegalArgumentException("the credentials in " + directory + " cannot be used: " + e, e);
         }
@@ -155,14 +148,5 @@ public final class Credentials {
 
     private static InputStream stream(String text) {
         return new ByteArrayInputStream(text.getBytes(UTF_8));
-    }
-
-    private static String read(Path directory, String name) {
-        try {
-            return Files.readString(directory.resolve(name));
-        } catch (IOException e) {
-            throw new IllegalArgumentException(
-                    "cannot read " + directory.resolve(name) + "; `driftwood certs` makes it", e);
-        }
     }
 }

@@ -3,6 +3,7 @@ package io.driftwood.admin.local;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.transport.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,13 +51,12 @@ record ClusterDirectory(Path path) {
         }
     }
 
-    void checkUsable(List<String> seeds, int size) throws IOException {
+    void checkUsable(List<String> seeds, int size) {
         if (nodes().stream().anyMatch(LocalNode::isRunning))
             throw new CommandException("a cluster is already running in " + path);
         String remedy = ", or remove it with `driftwood cluster down --wipe`";
         if (highestNumber() > size
-                || (Files.exists(seedsFile())
-                        && !Files.readAllLines(seedsFile()).equals(seeds)))
+                || (Files.exists(seedsFile()) && !ClusterOptions.readSeeds(path).equals(seeds)))
             throw new CommandException(
                     path + " has the data of a cluster with other ports or more nodes. Start it as it was" + remedy);
         if (Files.exists(path.resolve(NAME_FILE)) && !isBeingFounded() && !hasData())
@@ -80,7 +80,7 @@ record ClusterDirectory(Path path) {
             if (!hasData()) DurableFiles.write(path.resolve(FOUNDING_FILE), "");
             DurableFiles.write(nameFile, "local-" + UUID.randomUUID() + "\n");
         }
-        return Files.readString(nameFile).strip();
+        return TextFiles.read(nameFile).strip();
     }
 
     /** Returns false if the other is no local cluster's. */

@@ -117,13 +117,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The first port of the cluster that ran in a directory, or else the default. */
     public static int earlierPort(Path directory) {
-        try {
-            return Address.parse(Files.readAllLines(directory.resolve(ClusterOptions.SEEDS_FILE))
-                            .getFirst())
-                    .port();
-        } catch (IOException neverRan) {
-            return ClusterPlan.DEFAULT_PORT;
-        }
+        if (!Files.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return ClusterPlan.DEFAULT_PORT;
+        return Address.parse(ClusterOptions.readSeeds(directory).getFirst()).port();
     }
 
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */

@@ -33,6 +33,9 @@ public final class StoredKeys {
     private static final Pattern DECLARATION = Pattern.compile("Heap(Sorted)?Map by (.+?)( as \\S+)?( to \\S+)?");
     private static final Pattern PART = Pattern.compile("[^(), ]+");
 
+    /** {@link UUID#fromString} alone would drop the digits of a group that is too long, and so name another key. */
+    private static final String UUID_FORM = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
     private record Part<K>(KeyCodec<K> codec, Function<String, K> parser) {
         static <K> Part<K> of(Class<K> type, Function<String, K> parser) {
             return new Part<>(KeyCodec.of(type), parser);
@@ -67,7 +70,7 @@ public final class StoredKeys {
                     Part.of(BigInteger.class, BigInteger::new),
                     Part.of(Boolean.class, text -> Boolean.valueOf(matching(text, "true|false"))),
                     Part.of(Character.class, text -> matching(text, "(?s).").charAt(0)),
-                    Part.of(UUID.class, UUID::fromString),
+                    Part.of(UUID.class, text -> UUID.fromString(matching(text, UUID_FORM))),
                     Part.of(Instant.class, Instant::parse),
                     Part.of(Duration.class, Duration::parse),
                     Part.of(LocalDate.class, LocalDate::parse),
