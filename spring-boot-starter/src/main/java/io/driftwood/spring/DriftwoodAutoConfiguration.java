@@ -15,6 +15,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
 
 /** One {@link Driftwood} for the application. A bean of its own, of that type or of {@link Options}, takes the place of ours. */
@@ -47,11 +48,12 @@ public final class DriftwoodAutoConfiguration {
 
     @Bean
     @ConditionalOnMissingBean({Options.class, Driftwood.class})
-    Options driftwoodOptions(DriftwoodProperties properties, Environment environment) {
+    Options driftwoodOptions(DriftwoodProperties properties, ConfigurableEnvironment environment) {
         if (properties.embedded().enabled())
             throw new IllegalStateException(
                     "driftwood.embedded.enabled needs io.driftwood:driftwood-embedded on the class path");
-        return properties.applyTo(properties.cluster(), applicationName(environment));
+        BareDurations.refuse(environment);
+        return properties.applyTo(properties.cluster(new OwnProperties(environment)), applicationName(environment));
     }
 
     /** Spring closes it, after the web server has finished its requests. The client's own hook would not wait for that. */
@@ -84,6 +86,7 @@ public final class DriftwoodAutoConfiguration {
         @Bean
         @ConditionalOnMissingBean
         Options driftwoodOptions(EmbeddedCluster cluster, DriftwoodProperties properties, Environment environment) {
+            BareDurations.refuse(environment);
             return properties.applyTo(cluster.options(), applicationName(environment));
         }
     }

@@ -37,6 +37,19 @@ public record DriftwoodProperties(
         @Nullable String token,
         @DefaultValue Embedded embedded) {
 
+    /** A property that is blank, as a template or {@code ${TOKEN:}} leaves it, is not set. */
+    public DriftwoodProperties {
+        seeds = seeds.stream().filter(seed -> !seed.isBlank()).toList();
+        name = unlessBlank(name);
+        credentials = credentials == null || credentials.getPath().isBlank() ? null : credentials;
+        authority = unlessBlank(authority);
+        token = unlessBlank(token);
+    }
+
+    private static @Nullable String unlessBlank(@Nullable String text) {
+        return text == null || text.isBlank() ? null : text;
+    }
+
     /**
      * @param enabled Whether to start a cluster in this JVM, and use it whatever the seeds and credentials are. Its data goes when the application stops.
      * @param nodes How many nodes the embedded cluster has.
@@ -51,7 +64,9 @@ public record DriftwoodProperties(
             @DefaultValue("256") int megabytes) {}
 
     /** For the cluster that the properties name. */
-    Options cluster() {
+    Options cluster(OwnProperties own) {
+        List<String> seeds = own.seeds(this.seeds);
+        File credentials = own.credentials(this.credentials);
         if (seeds.isEmpty())
             throw new IllegalStateException("set driftwood.seeds to some nodes of the cluster, as host:port,"
                     + " or in a test set driftwood.embedded.enabled=true");
