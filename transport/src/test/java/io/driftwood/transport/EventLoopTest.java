@@ -200,7 +200,7 @@ class EventLoopTest {
             write(socket, hello);
             Reader answer =
                     Reader.of(Reader.of(socket.getInputStream().readAllBytes()).bytes());
-            assertEquals("this node speaks protocol version 8, not 99", Hello.readRefusal(answer));
+            assertEquals("this node speaks protocol version " + Hello.VERSION + ", not 99", Hello.readRefusal(answer));
         }
     }
 

@@ -62,7 +62,7 @@ class BadInputTest extends ClusterCase {
     static Writer greeting(Link.Role role) {
         Writer hello = new Writer()
                 .raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4)
-                .u16(8)
+                .u16(9)
                 .code(role);
         return new Writer()
                 .bytes(hello.string(role == Link.Role.NODE ? "127.0.0.1:1" : "")
