@@ -14,8 +14,6 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ShardStats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,10 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -51,13 +46,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     /** Garbage goes within three cycles that begin after it became so, and one may be under way. */
     private static final int CYCLES_TO_COLLECT = 4;
 
-    // Below the ports that systems give to outgoing connections, so that a stopped node finds its own free again.
-    private static final int LOWEST_PORT = 21_000;
-    private static final int HIGHEST_PORT = 32_000;
-    private static final Set<Integer> PORTS_IN_USE = ConcurrentHashMap.newKeySet();
-
     private final Path directory;
-    private final List<Integer> ports;
+    private final List<ReservedPort> ports;
     private final List<EmbeddedNode> nodes = new ArrayList<>();
     private final List<Driftwood> clients = new CopyOnWriteArrayList<>();
     private final Thread onExit = new Thread(this::release);
@@ -65,7 +55,10 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     private EmbeddedCluster(int size, long memoryBytes) throws IOException {
         // Seeds take their ids from the order of their addresses.
-        ports = Stream.generate(EmbeddedCluster::freePort).limit(size).sorted().toList();
+        ports = Stream.generate(ReservedPort::reserve)
+                .limit(size)
+                .sorted(Comparator.comparingInt(ReservedPort::number))
+                .toList();
         directory = Files.createTempDirectory("driftwood-");
         for (String address : seeds()) {
             String name = "node-" + (nodes.size() + 1);
@@ -114,21 +107,9 @@ public final class EmbeddedCluster implements AutoCloseable {
         return directory.getFileName().toString();
     }
 
-    private static int freePort() {
-        for (int tries = 0; tries < 1000; tries++) {
-            int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
-            try (var _ = new ServerSocket(port, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
-                if (PORTS_IN_USE.add(port)) return port;
-            } catch (IOException taken) {
-                // Another may be free.
-            }
-        }
-        throw new IllegalStateException("cannot listen on any port from " + LOWEST_PORT + " to " + HIGHEST_PORT);
-    }
-
     /** Each node's address, as {@code host:port}. */
     public List<String> seeds() {
-        return ports.stream().map(port -> "127.0.0.1:" + port).toList();
+        return ports.stream().map(port -> "127.0.0.1:" + port.number()).toList();
     }
 
     public Options options() {
@@ -253,7 +234,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         operator.announceDeletion();
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
-        ports.forEach(PORTS_IN_USE::remove);
+        ports.forEach(ReservedPort::release);
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
         } catch (IOException e) {
