@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.cli.Main;
 import io.driftwood.node.ServerNode;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.MessageType;
 import io.microraft.RaftNode;
 import java.io.File;
@@ -43,6 +44,7 @@ class PrelinkerTest {
 
     /** A seed's trace has every call, frame and line of the logs, so nearly any difference would show. */
     @Test
+    @Slow
     void theProtocolHasNothingLeftToLinkAndRunsExactlyAsBefore() throws Exception {
         String plain = System.getProperty("java.class.path");
         List<String> prelinked = new ArrayList<>();

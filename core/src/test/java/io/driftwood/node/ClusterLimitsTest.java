@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** The directory's refusals name their limits. */
 class ClusterLimitsTest {
     @Test
+    @Slow
     void programs() {
         try (TestCluster cluster = TestCluster.of(3)) {
             for (int joined = 1; joined <= Limit.PROGRAMS.max(); joined++) {
@@ -28,6 +30,7 @@ class ClusterLimitsTest {
     }
 
     @Test
+    @Slow
     void aNewCoordinatorKnowsHowManyProgramsATokenHas() {
         try (TestCluster cluster = TestCluster.of(3)) {
             int most = TestCluster.SETTINGS.programsPerToken();

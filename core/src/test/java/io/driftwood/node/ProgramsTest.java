@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.platform.Link.Role;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.MalformedException;
@@ -109,6 +110,7 @@ class ProgramsTest {
     }
 
     @Test
+    @Slow
     void programsThatHaveLeftAreFencedEvenWhileACycleIsStuck() {
         try (TestCluster cluster = TestCluster.of(3)) {
             Joined neverReports = join(cluster, -1, 0);

@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import java.util.EnumSet;
@@ -18,6 +19,7 @@ class ShardFuzzTest {
     private static final int SEEDS = Integer.getInteger("fuzz.seeds", 400);
 
     @Test
+    @Slow
     void aShardDoesWhatItsModelDoes() {
         Map<String, Long> counts = new TreeMap<>();
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.testing.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One group under dense faults and moves, then healed. {@code -Dseeds=N} runs more, and {@code -Dfrom=S} others. */
+@Slow
 class RandomFaultsTest {
     private static final int NODES = 7;
 

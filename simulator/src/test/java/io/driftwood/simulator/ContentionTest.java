@@ -10,6 +10,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
+import io.driftwood.testing.Slow;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** X9: nobody starves, with a deadline that is about 50 times a transaction's length. */
+@Slow
 class ContentionTest {
     @Test
     void aSurveyOfManyObjectsGetsThroughShortWriters() {

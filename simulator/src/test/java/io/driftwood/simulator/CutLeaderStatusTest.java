@@ -17,6 +17,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link is cut, between the coordinator and a shard's leader, under load. What status says of cycles must be so. */
+@Slow
 class CutLeaderStatusTest {
     private static final WorkloadMix REGISTERS =
             new WorkloadMix(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, 10, 2000, true, false);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.workload.Workload;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.AdminCommand;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** T3, with production's timers: programs that hold nothing die while plans are replaced every two minutes. */
+@Slow
 class DeadPlannerSceneTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -20,6 +20,7 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** S1 to S3, with production's settings and a millisecond each way. Hop by hop, each of these marks takes over 6 s. */
+@Slow
 class DeepGraphTest {
     private static final int LINKS = 20_000;
 

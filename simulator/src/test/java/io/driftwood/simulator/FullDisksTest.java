@@ -20,6 +20,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.testing.Slow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** S9: something else fills every disk at once, and never gives any of it back. Nobody helps. */
+@Slow
 class FullDisksTest {
     private static final int SEEDS = Integer.getInteger("disks.seeds", 4);
     private static final WorkloadMix REGISTERS =

@@ -10,11 +10,13 @@ import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.testing.Slow;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** X9, and promises 7, 13 and 19, for three programs that share one {@link Bank} at torture's rate. */
+@Slow
 class LedgerWaitsTest {
     /** A plain write takes about 13 ms. */
     private static final long QUICK_NS = 5 * MS;

@@ -19,6 +19,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.testing.Slow;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With production's timers and in virtual time: how long does any call wait while one node is paused? */
+@Slow
 class PauseTest {
     @ParameterizedTest(name = "plans: {0}")
     @ValueSource(booleans = {false, true})

@@ -28,6 +28,7 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N4 and N5, on nine nodes in three groups, with production's timers and in virtual time. */
+@Slow
 class RelayFaultsTest {
     private record Call(int shard, long tookNs) {}
 

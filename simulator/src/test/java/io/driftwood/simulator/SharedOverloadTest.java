@@ -24,6 +24,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.testing.Slow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Promise 20, where a shard's disks are what is full, and the flood may come from several programs. */
+@Slow
 class SharedOverloadTest {
     private static final int NODES = 3;
     private static final int VALUE_BYTES = 10_000;

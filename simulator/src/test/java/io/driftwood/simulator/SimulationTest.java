@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.testing.Slow;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
+@Slow
 class SimulationTest {
     private static final Set<FaultKind> ALL = EnumSet.allOf(FaultKind.class);
 
@@ -26,7 +28,7 @@ class SimulationTest {
 
     @Test
     void aShareOfTheSeedsPassesAndMeetsEveryRareEvent() throws InterruptedException {
-        int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+        int threads = Runtime.getRuntime().availableProcessors();
         SeedRunner swarm = new SeedRunner(ALL, out);
         assertTrue(swarm.explore(1, 1000, threads, 1), this::printed);
         assertEquals(List.of(), swarm.unexercised());

@@ -11,6 +11,7 @@ import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A3 and promise 13: plain calls at a steady rate, as torture's probe makes them, to a cluster that becomes slow and is not full. */
+@Slow
 class SlowClusterTest {
     private static final int CELLS = 3;
 

@@ -28,6 +28,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * S9 and S11, at random. Full heaps change the size and the shard of their objects, on disks of two or three times the memory,
  * while one node at a time misses some of it. Every call must succeed or be told that the heap is full, and the node must catch up.
  */
+@Slow
 class TightDisksTest {
     private static final int ROUNDS = 4;
     private static final int SHARDS = 3;

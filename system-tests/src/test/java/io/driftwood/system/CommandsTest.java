@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
@@ -54,9 +53,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CommandsTest {
     private final Path directory = Files.createTempDirectory("driftwood");
     private final Commands driftwood = new Commands(directory);
-    private final LocalCluster cluster = LocalCluster.start(new ClusterPlan(directory.resolve(".driftwood/cluster"), 3)
-            .freePorts(15_100, 15_999)
-            .tls(true));
+    private final LocalCluster cluster = LocalCluster.start(
+            PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), 3).tls(true));
 
     CommandsTest() throws IOException {}
 
@@ -287,8 +285,7 @@ class CommandsTest {
     @Test
     void oneTokensProgramsCannotKeepOutAnothers(@TempDir Path other) {
         var there = new Commands(other);
-        try (LocalCluster small = LocalCluster.start(new ClusterPlan(other.resolve(".driftwood/cluster"), 3)
-                        .freePorts(15_100, 15_999)
+        try (LocalCluster small = LocalCluster.start(PortRange.planOnOwnPorts(other.resolve(".driftwood/cluster"), 3)
                         .tls(true)
                         .nodeOptions("--programs-per-token=2"));
                 Driftwood first = Driftwood.connect(small.options().neverRejoin());
@@ -306,7 +303,7 @@ class CommandsTest {
     @Test
     void aLocalClusterKeepsItsDataFromDownToUpAndRunsTheReadmesProgram(@TempDir Path other) throws IOException {
         var there = new Commands(other);
-        int port = new ClusterPlan(other, 4).freePorts(15_100, 15_999).basePort();
+        int port = PortRange.planOnOwnPorts(other, 4).basePort();
         try {
             there.succeeds("cluster up --nodes 4 --port " + port, "4 of 4 nodes up");
             there.fails("cluster up --port " + port, "already running");

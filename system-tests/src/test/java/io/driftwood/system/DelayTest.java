@@ -29,10 +29,8 @@ class DelayTest {
     /** Only the least time is checked, which a busy machine cannot spoil. */
     @Test
     void aWriteIsDelayedOnItsWayToTheLeaderAndAgainToAFollower(@TempDir Path directory) {
-        ClusterPlan plan = new ClusterPlan(directory, 3)
-                .freePorts(17000, 17999)
-                .memory(512L << 20)
-                .delayMs(DELAY_MS);
+        ClusterPlan plan =
+                PortRange.planOnOwnPorts(directory, 3).memory(512L << 20).delayMs(DELAY_MS);
         byte[] large = new byte[1 << 20];
         new Random(1).nextBytes(large);
         try (LocalCluster cluster = LocalCluster.start(plan);
@@ -57,10 +55,8 @@ class DelayTest {
      */
     @Test
     void opposedTransactionsSoonFallOutOfStep(@TempDir Path directory) {
-        ClusterPlan plan = new ClusterPlan(directory, 3)
-                .freePorts(17000, 17999)
-                .memory(512L << 20)
-                .delayMs(4 * DELAY_MS);
+        ClusterPlan plan =
+                PortRange.planOnOwnPorts(directory, 3).memory(512L << 20).delayMs(4 * DELAY_MS);
         int pairs = 40;
         AtomicInteger attempts = new AtomicInteger();
         try (LocalCluster cluster = LocalCluster.start(plan);

@@ -35,7 +35,7 @@ class MaintenanceTest {
     }
 
     private static ClusterPlan plan(Path directory, int nodes) {
-        return new ClusterPlan(directory.resolve(".driftwood/cluster"), nodes).freePorts(15_100, 15_999);
+        return PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), nodes);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
@@ -33,8 +32,7 @@ class RecoverCommandTest {
     private static final String ADVICE = "'driftwood recover --gone 3'";
 
     private static LocalCluster start(Path directory) {
-        return LocalCluster.start(
-                new ClusterPlan(directory.resolve(".driftwood/cluster"), 3).freePorts(15_100, 15_999));
+        return LocalCluster.start(PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), 3));
     }
 
     @Test

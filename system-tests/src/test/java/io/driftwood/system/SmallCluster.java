@@ -29,8 +29,8 @@ abstract class SmallCluster {
 
     @BeforeAll
     void start(@TempDir Path directory) {
-        cluster = LocalCluster.start(
-                adjust(new ClusterPlan(directory, 3).freePorts(17000, 17999).memory(memoryBytes())));
+        cluster =
+                LocalCluster.start(adjust(PortRange.planOnOwnPorts(directory, 3).memory(memoryBytes())));
         heap = connect();
         other = connect();
     }

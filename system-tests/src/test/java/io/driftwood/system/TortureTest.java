@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.cli.Main;
+import io.driftwood.testing.Timed;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short torture, small enough for two cores. If it fails, its directory is kept. */
+@Timed
 class TortureTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;

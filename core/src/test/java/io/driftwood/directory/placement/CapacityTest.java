@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import java.util.Arrays;
@@ -101,6 +102,7 @@ class CapacityTest {
     }
 
     @Test
+    @Slow
     void theHeapFillsNodesOfAnySizes() {
         SplittableRandom random = new SplittableRandom(1);
         int[] sizes = {24, 64, 100, 160, 160, 320};

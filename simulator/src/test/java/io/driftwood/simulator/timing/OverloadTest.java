@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.CostModel;
+import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A1 to A3, in virtual time. The machines are made slow, so that a few thousand replans a second fill them. */
+@Slow
 class OverloadTest {
     private static final CostModel SLOW_NODES = CostModel.ORDINARY.withWork(100 * US, 30 * US);
     private static final CostModel SLOW_PLANNERS = CostModel.ORDINARY.withWork(12 * US, 300 * US);

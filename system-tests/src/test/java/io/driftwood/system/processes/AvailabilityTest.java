@@ -14,6 +14,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.testing.Timed;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What callers see while nodes are out of reach (R6). */
+@Timed
 class AvailabilityTest extends ClusterCase {
     @Test
     void aTenSecondPauseMakesNoCallWaitOverOneSecond() throws InterruptedException {

@@ -7,6 +7,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
+import io.driftwood.system.PortRange;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,20 +17,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
@@ -42,22 +40,17 @@ import org.opentest4j.TestAbortedException;
 /** Gives each test a cluster of its own. After a failure its directory, with the nodes' logs, is kept. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("own-cluster")
 abstract class ClusterCase {
     /** Far more than anything should take, even on two cores. It only turns a hang into a failure. */
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private static final int LOG_LINES = 8;
-    private static final int PORTS_EACH = 50;
-
-    /** Tests that run together each take a range of ports, since a killed node's port looks free. */
-    private static final Queue<Integer> FREE_PORTS = IntStream.range(0, 20)
-            .mapToObj(range -> 11_000 + PORTS_EACH * range)
-            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
 
     private final List<AutoCloseable> toClose = new ArrayList<>();
     private @Nullable LocalCluster cluster;
     private Path directory = Path.of("");
-    private int lowestPort;
+    private @Nullable PortRange ports;
 
     /** Where only the message of a failure can be seen, it must say what state the cluster was in. */
     @RegisterExtension
@@ -96,7 +89,7 @@ abstract class ClusterCase {
     @BeforeEach
     void takeDirectoryAndPorts(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
         directory = temporary;
-        lowestPort = FREE_PORTS.remove();
+        ports = PortRange.claim();
     }
 
     @AfterEach
@@ -106,7 +99,7 @@ abstract class ClusterCase {
             if (cluster != null) cluster.checkAlive();
         } finally {
             if (cluster != null) cluster.close();
-            FREE_PORTS.add(lowestPort);
+            ports().close();
         }
     }
 
@@ -116,13 +109,15 @@ abstract class ClusterCase {
 
     /** The first of the ports that are this test's own. */
     int lowestPort() {
-        return lowestPort;
+        return ports().lowest();
+    }
+
+    private PortRange ports() {
+        return Objects.requireNonNull(ports);
     }
 
     ClusterPlan plan(int nodes) {
-        return new ClusterPlan(directory.resolve("cluster"), nodes)
-                .freePorts(lowestPort, lowestPort + PORTS_EACH - 1)
-                .memory(1L << 30);
+        return ports().plan(directory.resolve("cluster"), nodes).memory(1L << 30);
     }
 
     LocalCluster start(ClusterPlan plan) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ExitTest extends ClusterCase {
     @Test
     void aProgramLeavesWhenItsJvmExits() throws Exception {
-        LocalCluster cluster = start(plan(3).freePorts(12_500, 12_549));
+        LocalCluster cluster = start(plan(3));
         for (String ending : List.of("returns", "exits on the loop", "uses a hook")) {
             Process program = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "java")

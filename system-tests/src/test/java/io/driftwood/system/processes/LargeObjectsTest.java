@@ -22,7 +22,7 @@ class LargeObjectsTest extends ClusterCase {
 
     @Test
     void theyAreSwappedMovedCopiedRecoveredAndFreed() {
-        LocalCluster cluster = start(plan(3).memory(2L << 30).freePorts(12_550, 12_599));
+        LocalCluster cluster = start(plan(3).memory(2L << 30));
         Driftwood heap = connect();
         try (Scope scope = heap.scope(PATIENCE)) {
             List<Ref> objects = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
+import io.driftwood.testing.Timed;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.MessageType;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Relays that stop, and links that are cut, under load (N4 to N6). Torture cuts the links between nodes. */
+@Timed
 class RoutingTest extends ClusterCase {
     /** Addresses that the program's frames don't reach. */
     private final Set<String> cut = ConcurrentHashMap.newKeySet();

@@ -1,0 +1,126 @@
+# shellcheck shell=bash
+# `./driftwood test`, which reads this file. docs/testing.md describes it, and journal/quick-tests.md has the measurements.
+#
+# Maven does not start a module's tests until those of every module below it have ended. So:
+# 1. One build compiles and checks everything, and installs the jars in a repository of their own.
+# 2. Each part of the suite is then a Maven run of its own, against those jars, with a log in target/test-logs.
+# 3. On a large machine all parts run at once. Those in virtual time yield the cores to those in real time, and those that
+#    judge time have a quarter of the cores to themselves. On a small machine the parts run one after another.
+
+logs=$root/target/test-logs
+jars=$root/.driftwood/test-repository
+
+MIN_CORES_SIDE_BY_SIDE=16
+GIB_FOR_EACH_CORE=2
+IN_VIRTUAL_TIME='simulator core raft build'
+
+# The cores that there is memory to keep busy. The JVM is asked, since it knows a container's limits.
+usable_cores() {
+  "$JAVA_HOME/bin/java" -Xlog:gc+init -version 2>&1 | awk -v each=$GIB_FOR_EACH_CORE '
+    / CPUs: / { cores = $(NF - 1) }
+    / Memory: / { fed = int(($NF ~ /G$/ ? $NF + 0 : $NF / 1024) / each) }
+    END { print (fed < 1 ? 1 : fed < cores ? fed : cores) }'
+}
+
+# Sets own_cores to the last quarter of this process's cores, and shared_cores to the others.
+divide_cores() {
+  local all
+  all=$(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
+  own_cores=$(tail -n $((cores / 4)) <<<"$all" | paste -sd, -)
+  shared_cores=$(head -n -$((cores / 4)) <<<"$all" | paste -sd, -)
+}
+
+# How many tests of a kind run at once, given the cores that each is to have.
+one_for_every() { echo $((cores > $1 ? cores / $1 : 1)); }
+
+# part NAME COMMAND... starts a part of the suite. When it ends, its closing lines are printed, or its errors.
+part() {
+  (
+    # A shell's background jobs would otherwise ignore Ctrl-C.
+    trap - INT
+    log=$logs/$1.log verdict=passed began=$SECONDS
+    # As a job, since a shell goes on after an error in a command that is a condition.
+    (trap - INT && "${@:2}") >"$log" 2>&1 </dev/null &
+    wait $! && touch "$logs/$1.passed" || verdict=FAILED
+    lines=$(awk '/^\[INFO\] Results:/, /Tests run: [0-9]+, Fail/ { if (NF > 1) print; next } /^\[ERROR\] ./' "$log")
+    printf '\n== %s %s in %d s (%s)\n%s\n' "$1" $verdict $((SECONDS - began)) "${log#"$root"/}" "${lines:-$(tail -n 20 "$log")}"
+  ) &
+  $side_by_side || wait
+}
+
+# test_module CORES NICENESS MODULE OPTION... runs tests that have been compiled.
+test_module() {
+  local launcher=(nice -n "$2")
+  [ -z "$1" ] || launcher+=(taskset -c "$1")
+  # This Maven only waits for its forks, so its own code is not worth optimizing.
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
+    maven_apart "$jars" --no-transfer-progress -pl "$3" surefire:test "${@:4}" ${options[@]+"${options[@]}"}
+}
+
+# each_module OPTION... starts a part for each module that has no parts of its own.
+each_module() {
+  local module niceness
+  for module in $(sed -n 's|.*<module>\(.*\)</module>|\1|p' "$root/pom.xml" | grep -vxE 'embedded|system-tests'); do
+    case " $IN_VIRTUAL_TIME " in *" $module "*) niceness=10 ;; *) niceness=0 ;; esac
+    part "$module" test_module "$shared_cores" $niceness "$module" \
+      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5 "$@"
+  done
+}
+
+# Runs that share a module must not share Surefire's scratch directory.
+in_system_tests() { part "$1" test_module "$2" 0 system-tests "-DtempDir=surefire-$1" "${@:3}"; }
+
+compile_for_tests() {
+  rm -rf "$jars/io/driftwood"
+  maven_apart "$jars" --no-transfer-progress -T 1C -DskipTests install "$@" ${options[@]+"${options[@]}"}
+}
+
+example() {
+  local launcher=(env)
+  [ -z "$shared_cores" ] || launcher=(taskset -c "$shared_cores")
+  test_example ${options[@]+"${options[@]}"}
+}
+
+whole_suite() {
+  compile_for_tests || fail "the build failed."
+  if $side_by_side && command -v taskset >/dev/null; then divide_cores; fi
+  each_module
+  in_system_tests system-tests "$shared_cores" -DexcludedGroups=timed,own-cluster "-DforkCount=$(one_for_every 8)"
+  in_system_tests own-clusters "$shared_cores" -Dgroups=own-cluster -DexcludedGroups=timed \
+    -Djunit.jupiter.execution.parallel.config.strategy=fixed \
+    "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$(one_for_every 4)"
+  part example example
+  # These two take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
+  in_system_tests timed "$own_cores" -Dgroups=timed -Djunit.jupiter.execution.parallel.enabled=false
+  ! $side_by_side || wait $!
+  part embedded test_module "$own_cores" 0 embedded "-DforkCount=$(one_for_every 6)"
+}
+
+quick_tier() {
+  compile_for_tests -q -Dquick || fail "the build failed."
+  each_module -DexcludedGroups=slow
+  part embedded test_module "" 0 embedded -Dtest=EmbeddedClusterTest
+  in_system_tests rules "" -Dtest=ArchitectureTest,StyleTest,KnownIssuesTest,ResultsTest,GoldenBytesTest
+}
+
+run_tests() {
+  local tier=whole_suite options failed=() log cores side_by_side=false own_cores='' shared_cores=''
+  case " $*" in *" -pl"* | *" --projects"* | *" -Dtest="*)
+    [ "$1" != --quick ] || fail "--quick chooses the tests itself, so it can't be given with -pl or -Dtest."
+    maven --no-transfer-progress verify "$@"
+    return
+    ;;
+  esac
+  if [ "${1:-}" = --quick ]; then tier=quick_tier && shift; fi
+  options=("$@")
+  cores=$(usable_cores)
+  [ "$cores" -lt $MIN_CORES_SIDE_BY_SIDE ] || side_by_side=true
+  rm -rf "$logs" "$root"/*/target/surefire-reports
+  mkdir -p "$logs"
+  $tier
+  wait
+  for log in "$logs"/*.log; do [ -e "${log%.log}.passed" ] || failed+=("$(basename "$log" .log)"); done
+  echo
+  [ ${#failed[@]} = 0 ] || fail "these parts FAILED: ${failed[*]}. Their logs are in target/test-logs."
+  echo "Every part passed, in $SECONDS s."
+}
