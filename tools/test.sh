@@ -97,7 +97,9 @@ whole_suite() {
 }
 
 quick_tier() {
-  compile_for_tests -q -Dquick || fail "the build failed."
+  # Into a directory of its own, or the next whole run would find these classes up to date and never check them.
+  options+=(-Dquick -Doutput=target/quick)
+  compile_for_tests -q || fail "the build failed."
   each_module -DexcludedGroups=slow
   part embedded test_module "" 0 embedded -Dtest=EmbeddedClusterTest
   in_system_tests rules "" -Dtest=ArchitectureTest,StyleTest,KnownIssuesTest,ResultsTest,GoldenBytesTest
@@ -115,7 +117,7 @@ run_tests() {
   options=("$@")
   cores=$(usable_cores)
   [ "$cores" -lt $MIN_CORES_SIDE_BY_SIDE ] || side_by_side=true
-  rm -rf "$logs" "$root"/*/target/surefire-reports
+  rm -rf "$logs" "$root"/*/target/{,quick/}surefire-reports
   mkdir -p "$logs"
   $tier
   wait
