@@ -111,6 +111,7 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
             case BAD_ARGUMENT -> new BadArgumentException(why);
             case WRONG_TYPE -> new WrongTypeException(why);
             case FREED -> new FreedException(why);
+            case LOST -> new LostException(why);
             case NO_TICKET -> new NoTicketException(why);
             case EXPIRED -> new ExpiredException(why, failure.mayHaveRun());
             case CLOSED -> new ClosedException(why, failure.mayHaveRun());

@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -9,7 +10,7 @@ import io.driftwood.wire.Writer;
 public sealed interface DirectoryRecord {
     void write(Writer out);
 
-    /** The first map of a new or restored cluster, or the map that the nodes have after the directory has lost entries. */
+    /** The first map of a cluster, or the map that the nodes have after the directory has lost entries. */
     record AdoptCluster(ClusterIdentity identity) implements DirectoryRecord {
         @Override
         public void write(Writer out) {
@@ -80,6 +81,14 @@ public sealed interface DirectoryRecord {
         }
     }
 
+    /** Every shard has finished the step before this one. */
+    record AdvanceFounding(FoundingProgress progress) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            progress.write(out.code(DirectoryRecordType.ADVANCE_FOUNDING));
+        }
+    }
+
     static DirectoryRecord read(Reader in) {
         return switch (DirectoryRecordType.read(in)) {
             case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
@@ -87,6 +96,7 @@ public sealed interface DirectoryRecord {
             case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), in.i32(), LeaseRange.read(in));
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
+            case ADVANCE_FOUNDING -> new AdvanceFounding(FoundingProgress.read(in));
             case SKIP_CYCLES -> new SkipCycles(in.i64());
             case SKIP_PROGRAMS -> new SkipPrograms(in.i32());
             case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());

@@ -13,7 +13,8 @@ enum DirectoryRecordType implements Coded {
     BEGIN_CYCLE(4),
     COMPLETE_CYCLE(5),
     SKIP_CYCLES(10),
-    SKIP_PROGRAMS(11);
+    SKIP_PROGRAMS(11),
+    ADVANCE_FOUNDING(20);
 
     private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
 

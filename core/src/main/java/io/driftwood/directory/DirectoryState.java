@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
@@ -23,6 +24,7 @@ public final class DirectoryState {
     public final ProgramTable programs = new ProgramTable();
     private ClusterIdentity identity = ClusterIdentity.NONE;
     private CycleCounts cycles = CycleCounts.NONE;
+    private FoundingProgress founding = FoundingProgress.START;
     private OutageBoundary boundary = OutageBoundary.NONE;
 
     /** Not replicated: it is only asked about departures within one term (Q4). */
@@ -43,6 +45,10 @@ public final class DirectoryState {
 
     public ClusterMap map() {
         return identity.map();
+    }
+
+    public FoundingProgress founding() {
+        return founding;
     }
 
     public CycleCounts cycles() {
@@ -71,6 +77,12 @@ public final class DirectoryState {
                         : next;
             }
             case DirectoryRecord.SkipCycles(long cycle) -> cycles = cycles.begin(Math.max(cycles.begun(), cycle));
+            case DirectoryRecord.AdvanceFounding(FoundingProgress next) -> {
+                founding = next;
+                // The shards have fenced those programs for good, and follow only cycles with higher numbers.
+                programs.skipTo(next.findings().highestProgram());
+                cycles = cycles.begin(Math.max(cycles.begun(), next.findings().highestCycle()));
+            }
             case DirectoryRecord.SkipPrograms(int program) -> programs.skipTo(program);
             case DirectoryRecord.CompleteCycle(long cycle, boolean full, long tookMs) ->
                 cycles = cycles.complete(cycle, full, tookMs);
@@ -89,10 +101,6 @@ public final class DirectoryState {
     }
 
     private void adopt(ClusterIdentity next) {
-        // F4: the programs of a backup can't speak to the restored cluster, so nothing should wait for their leases.
-        if (next.map().cluster() != map().cluster()) {
-            for (var program : List.copyOf(programs.all())) programs.expire(program.id());
-        }
         identity = next;
         evictAsMapSays();
         if (next.map().version() == 1) return;
@@ -108,6 +116,7 @@ public final class DirectoryState {
         identity.write(out);
         cycles.write(out);
         boundary.write(out);
+        founding.write(out);
         programs.write(out);
     }
 
@@ -115,6 +124,7 @@ public final class DirectoryState {
         identity = ClusterIdentity.read(in);
         cycles = CycleCounts.read(in);
         boundary = OutageBoundary.read(in);
+        founding = FoundingProgress.read(in);
         programs.restore(in);
     }
 }

@@ -172,7 +172,7 @@ public final class Tracer {
         int count = walk.next(edges, most);
         if (count < most) pins = null;
         for (int i = 0, locals = handOnRemote(count); i < locals; i++)
-            if (Refs.slot(edges[i]) < heap.slotCount()) shade(Refs.slot(edges[i]));
+            if (Refs.slot(edges[i]) < heap.slotCount() && !heap.isLost(edges[i])) shade(Refs.slot(edges[i]));
         return count;
     }
 
@@ -257,6 +257,7 @@ public final class Tracer {
     private void followEdges() {
         int locals = handOnRemote(edgeCount);
         edgeCount = 0;
+        boolean checksGenerations = scansGarbage || heap.epoch() > 0;
         int whites = 0;
         for (int i = 0; i < locals; i++) {
             long ref = edges[i];
@@ -265,8 +266,9 @@ public final class Tracer {
         }
         for (int i = 0; i < whites; i++) {
             int slot = Refs.slot(edges[i]);
-            // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
-            if (slot < heap.slotCount() && (!scansGarbage || heap.contains(edges[i]))) reach(slot);
+            // Its generation costs a cache miss. Unless objects have been lost, only garbage has stale local edges, and
+            // keeping is safe.
+            if (slot < heap.slotCount() && (!checksGenerations || heap.contains(edges[i]))) reach(slot);
         }
     }
 

@@ -70,6 +70,11 @@ public final class Heap {
                 && (slots.get(slot) & (Slots.LIVE | Slots.GENERATION)) == (Slots.LIVE | Refs.generation(ref));
     }
 
+    /** Whether the reference is this shard's, is from an earlier era, and names no object. A live object may hold such a one. */
+    public boolean isLost(long ref) {
+        return isLocal(ref) && Refs.era(ref) < epoch && !contains(ref);
+    }
+
     public long refAt(int slot) {
         return Refs.of(shard, slot, (int) (slots.get(slot) & Slots.GENERATION));
     }

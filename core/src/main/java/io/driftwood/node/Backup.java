@@ -1,7 +1,8 @@
 package io.driftwood.node;
 
-import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.founding.FoundingPlan;
+import io.driftwood.founding.ShardCopy;
 import io.driftwood.node.DirectoryCopy.LogEnd;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
@@ -10,6 +11,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * The data directories of a stopped cluster, which are known to be all of them, and of one moment. Shards from different
@@ -160,26 +163,24 @@ public final class Backup {
     }
 
     /**
-     * F4: whose each directory is once it is restored, in the order that they were given. Terms, indexes, program ids and
-     * references will all be used again, so nothing of the old cluster may be taken for the new one's. The id keeps out its
-     * nodes and disks, the secret its programs, and the name keeps a node with an empty disk from joining what is left of it.
+     * F4. Terms, indexes and references will all be used again, so nothing of the old cluster may be taken for the new one's. The
+     * id keeps out its nodes and disks, the secret its programs, and the name keeps a node with an empty disk from joining what is
+     * left of it.
      */
-    public List<SavedCluster> restoreAs(String name, RandomGenerator random) {
+    public FoundingPlan restoreAs(String name, RandomGenerator random) {
         NodeSettings.checkClusterName(name);
         if (name.equals(name()))
             throw new IllegalArgumentException(
                     "a restored cluster needs a name that none has had, and '" + name + "' is that of the backup");
-        var identity = new ClusterIdentity(ClusterIdentity.drawSecret(random), map.withCluster(drawId(random)));
-        return copies.stream()
-                .map(copy -> new SavedCluster(copy.owner().address(), name, 0, identity))
-                .toList();
-    }
-
-    private long drawId(RandomGenerator random) {
-        while (true) {
-            long drawn = ClusterIdentity.drawId(random);
-            long id = drawn - ClusterMap.origin(drawn) + ClusterMap.origin(map.cluster());
-            if (id != 0 && id != map.cluster()) return id;
-        }
+        List<ShardCopy> found = new ArrayList<>();
+        byNode.forEach((node, copy) -> copy.logs().forEach((group, log) -> {
+            if (!map.hasGivenUp(group))
+                found.add(new ShardCopy(group, node, new LogPosition(log.index(), log.term(), log.configuration())));
+        }));
+        Set<Integer> absent = map.nodes().stream()
+                .map(NodeEntry::id)
+                .filter(id -> !byNode.containsKey(id))
+                .collect(Collectors.toSet());
+        return FoundingPlan.draw(name, map, absent, found, Set.of(), FoundingPlan.OtherCopies.DELETE, random);
     }
 }

@@ -44,13 +44,18 @@ final class CommitWitness {
 
     CommitWitness(NodeContext self) {
         this.self = self;
-        for (Commit commit : load(self.storage)) latest.put(commit.group, commit);
+        if (self.plan == null) for (Commit commit : load(self.storage)) latest.put(commit.group, commit);
         nextSaveNs = self.loop.nanoTime();
     }
 
     static List<Commit> load(Storage storage) {
         byte[] saved = storage.record(RECORD);
         return saved == null ? List.of() : Reader.of(saved).list(Commit::read);
+    }
+
+    /** For a new cluster, whose groups owe nothing to what the former one had committed. */
+    static void erase(Storage storage, Runnable whenDurable) {
+        storage.putRecord(RECORD, new Writer().i32(0).toArray(), whenDurable);
     }
 
     /** Notes what this node's own members have committed, and holds them to what it has heard. */

@@ -27,6 +27,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -229,6 +230,11 @@ final class HostedGroups {
         @Override
         public Loop loop() {
             return self.loop;
+        }
+
+        @Override
+        public Routes routes() {
+            return self.routes;
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.founding.FoundingPlan;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -40,6 +41,9 @@ final class NodeContext {
     /** F2: the id that its disk has, or had before its first map, for a cluster that it was founding; or 0. */
     long founding;
 
+    /** The plan that it has found on its disk, if its logs were still the former cluster's. */
+    final @Nullable FoundingPlan plan;
+
     private ClusterIdentity identity = ClusterIdentity.NONE;
     private @Nullable ProgramKeys keys;
     private @Nullable Writer mapFrame;
@@ -64,6 +68,8 @@ final class NodeContext {
         incarnation = loop.random().nextLong(1, 1L << 53);
         storage.noteStart(incarnation); // An order to force the directory on may name a process that has no id yet.
         SavedCluster saved = SavedCluster.load(storage);
+        plan = FoundingPlan.pending(storage);
+        if (plan != null) saved = SavedCluster.before(plan, saved, settings);
         if (saved != null) {
             saved.checkOwner(settings);
             founding = saved.founding();

@@ -1,10 +1,10 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.founding.FoundingPlan;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +22,19 @@ public record SavedCluster(String address, String name, long founding, ClusterId
         return saved == null ? null : read(Reader.of(saved));
     }
 
-    void save(Storage storage, Runnable whenDurable) {
-        storage.putRecord(RECORD, encode(), whenDurable);
+    /** Whose a disk is that has this plan on it. The data may have come from a node at any address. */
+    static SavedCluster before(FoundingPlan plan, @Nullable SavedCluster saved, NodeSettings node) {
+        String address = node.address();
+        if (saved != null) {
+            if (saved.identity.map().cluster() == plan.map().cluster()) return saved;
+            // At any other address the node would give up its copies, though the plan may count on them.
+            if (plan.map().nodeAt(saved.address) != null) address = saved.address;
+        }
+        return new SavedCluster(address, plan.name(), 0, plan.identity());
     }
 
-    /** The files that hold this, by name. */
-    public SortedMap<String, byte[]> files(int blockBytes) {
-        return Storage.recordFiles(RECORD, encode(), blockBytes);
+    void save(Storage storage, Runnable whenDurable) {
+        storage.putRecord(RECORD, encode(), whenDurable);
     }
 
     private byte[] encode() {

@@ -8,6 +8,7 @@ import io.driftwood.directory.coordinator.DirectoryMember;
 import io.driftwood.directory.status.StatusBuilder;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.founding.FoundingPlan;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -38,6 +39,7 @@ import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.StepDoneMessage;
 import io.driftwood.wire.message.TermCheckMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,7 @@ public final class ServerNode implements Actor {
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private @Nullable CopyGate gate;
+    private boolean isSwitching;
     private boolean stopping;
     private boolean closed;
 
@@ -75,9 +78,24 @@ public final class ServerNode implements Actor {
     }
 
     public void start() {
+        if (self.plan != null) switchTo(self.plan, () -> {});
+        else run();
+    }
+
+    private void run() {
         self.disk.warnIfSmall();
         membership.startGroups();
         self.loop.schedule(0, this::tick);
+    }
+
+    private void switchTo(FoundingPlan plan, Runnable accepted) {
+        isSwitching = true;
+        self.loop.schedule(
+                0,
+                () -> FoundingSwitch.run(self, plan, accepted, () -> {
+                    isSwitching = false;
+                    if (!closed) run();
+                }));
     }
 
     /**
@@ -86,6 +104,10 @@ public final class ServerNode implements Actor {
      * @param accepted run once each group's log says that it is an old copy, so that the disk need not say so any more
      */
     public void startOnCopy(Runnable accepted) {
+        if (self.plan != null) {
+            switchTo(self.plan, accepted);
+            return;
+        }
         membership.expectCopy(accepted);
         if (self.identity().isNone()) {
             start();
@@ -121,7 +143,7 @@ public final class ServerNode implements Actor {
 
     @Override
     public void receive(Link from, Reader frame) {
-        if (closed) return;
+        if (closed || isSwitching) return;
         MessageType type = MessageType.read(frame);
         int group = frame.u16();
         boolean isFromNode = from.role() == Link.Role.NODE;
@@ -303,13 +325,27 @@ public final class ServerNode implements Actor {
             case CYCLE -> {
                 if (groups != null) groups.broadcastTree.receive(from, body);
             }
+            case STEP_DONE -> {
+                Coordinator coordinator = membership.coordinator();
+                if (coordinator != null) coordinator.founding().finished(StepDoneMessage.read(body));
+            }
             case WHO_LEADS -> {
                 Group member = group(group);
                 if (member != null && member.likelyLeaderNode() != 0)
                     from.send(new RedirectMessage(member.term(), member.likelyLeaderNode()).frame(new Writer(), group));
             }
-            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE, PASSED_READ ->
-                nodeToShard(type, group, from, body);
+            case SHARD_MARK,
+                    SHARD_MARK_ACK,
+                    SHORTCUT,
+                    MOVE,
+                    MOVE_ACK,
+                    DELIVER,
+                    DELIVER_ACK,
+                    INQUIRE,
+                    PASSED_READ,
+                    STEP,
+                    PROBE,
+                    PROBE_ACK -> nodeToShard(type, group, from, body);
             default -> throw new MalformedException("a node does not take " + type);
         }
     }
@@ -377,6 +413,7 @@ public final class ServerNode implements Actor {
 
         HostedGroups groups = membership.groups();
         if (stopping) problems.add("This node is stopping.");
+        if (self.map().ancestry().isFounding()) problems.add(StatusFormat.BEING_FOUNDED);
         if (self.identity().isNone()) problems.add(self.bootstrap.obstacle());
         else if (gate != null) problems.add(CopyGate.WHY);
         else if (!membership.heartbeats.isInTouch()) problems.add("This node can't find a coordinator.");

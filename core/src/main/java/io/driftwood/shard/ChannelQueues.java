@@ -99,6 +99,10 @@ final class ChannelQueues {
         out.i64(heap.getLong(channel, LENGTH)).i64(heap.getLong(channel, CAPACITY));
     }
 
+    int typeOfMessageIn(int cell) {
+        return (int) heap.getLong(cell, MESSAGE_TYPE);
+    }
+
     /** Whether there is anything to wait for: true only of a channel that is empty. */
     boolean isEmpty(long ref) {
         int slot = Refs.slot(ref);

@@ -51,6 +51,10 @@ final class ClientSessions {
         return byProgram.size();
     }
 
+    int highestProgram() {
+        return Arrays.stream(programs()).max().orElse(0);
+    }
+
     ClientSession open(int program) {
         return byProgram.computeIfAbsent(program, (int _) -> new ClientSession());
     }

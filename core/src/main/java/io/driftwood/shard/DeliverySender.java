@@ -61,6 +61,13 @@ final class DeliverySender implements Outbox.Listener {
             acknowledged = logged;
             sent = logged;
         }
+
+        /** A founding empties the queue of a shard that no longer exists. */
+        void passDropped() {
+            logged = Math.max(logged, queue.start());
+            acknowledged = Math.max(acknowledged, logged);
+            sent = Math.max(sent, acknowledged);
+        }
     }
 
     DeliverySender(int shard, Outbox outbox, ProposalBatcher log, ShardContext context) {
@@ -112,6 +119,7 @@ final class DeliverySender implements Outbox.Listener {
             int kept = 0;
             for (int i = 0; i < active.size(); i++) {
                 Stream stream = active.get(i);
+                stream.passDropped();
                 if (isCheckDue) resendIfLate(stream, nowNs);
                 send(stream, nowNs);
                 logAcknowledged(stream, nowNs);

@@ -94,6 +94,11 @@ final class IncomingMigrations {
         collector.barrier().onUnpin(arrival.copy());
     }
 
+    /** No move may be under way anywhere, and no cycle. */
+    void forgetAll() {
+        sources.clear();
+    }
+
     /** The recorded result of a SAVE. For a move that is over it means nothing, and the source ignores it. */
     long copy(int shard, long id) {
         Source source = sources.get(shard);

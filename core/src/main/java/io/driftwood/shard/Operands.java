@@ -94,8 +94,9 @@ final class Operands {
     /** Only this shard's references can be checked. A forged one to another shard fails when it is followed. */
     private long resolve(long ref) {
         if (Refs.isName(ref)) return make(Refs.slot(ref));
-        boolean isValid =
-                heap.isLocal(ref) ? heap.contains(ref) : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY;
+        boolean isValid = heap.isLocal(ref)
+                ? heap.contains(ref) || heap.isLost(ref)
+                : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY;
         if (!isValid) throw mutator.missing(ref);
         return ref;
     }

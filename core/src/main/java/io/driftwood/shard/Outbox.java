@@ -212,6 +212,13 @@ final class Outbox {
         }
     }
 
+    int commitsIn(Queue queue) {
+        int commits = 0;
+        for (queue.from(queue.start, in); in.hasMore(); DeliveryKind.skip(in))
+            if (in.array()[in.position()] == DeliveryKind.COMMIT.code()) commits++;
+        return commits;
+    }
+
     void forEachPin(LongConsumer pin) {
         for (Queue queue : queues) {
             for (queue.from(queue.start, in); in.hasMore(); ) {

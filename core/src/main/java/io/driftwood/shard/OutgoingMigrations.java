@@ -10,7 +10,9 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /** T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on. */
@@ -151,6 +153,22 @@ final class OutgoingMigrations {
         collector.barrier().onUnpin(move.object);
         move.stage = Move.Stage.DROP;
         move.asked = false;
+        hasNews = true;
+    }
+
+    /**
+     * For a founding. A destination may be of a later time, and answer with a copy that has been freed since. So every object
+     * that is still here stays here. Nothing need be pinned for the copies, since no cycle runs until all moves have ended.
+     */
+    void callOffAll(IntPredicate exists) {
+        for (Move move : List.copyOf(moves.values())) {
+            if (move.stage == Move.Stage.SAVE) {
+                heap.setFrozen(Refs.slot(move.object), false);
+                move.stage = Move.Stage.DROP;
+            }
+            if (move.stage == Move.Stage.SHORTEN && !exists.test(move.peer())) move.stage = Move.Stage.UNPIN;
+            if (!exists.test(move.peer())) finish(move);
+        }
         hasNews = true;
     }
 

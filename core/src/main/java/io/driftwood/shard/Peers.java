@@ -21,6 +21,12 @@ final class Peers {
         return epochs.getOrDefault(shard, 0);
     }
 
+    /** A founded cluster may lack shards that the former one had. */
+    void forgetAll() {
+        epochs.clear();
+        rootShard = 0;
+    }
+
     /** The one that keeps the named roots, or 0 if the log has not said yet. */
     int rootShard() {
         return rootShard;

@@ -204,7 +204,7 @@ final class ProposalBatcher implements GcLog {
 
     private void propose(Writer next) {
         byte[] bytes = next.array();
-        bytes[0] = (byte) group.epoch();
+        bytes[0] = (byte) Math.max(group.epoch(), routes.map().ancestry().era());
         long nowMs = clockMs.getAsLong();
         if (applied == proposed) oldestSinceMs = nowMs;
         Bytes.putI64(bytes, 1, nowMs);

@@ -31,7 +31,11 @@ enum RecordKind implements Coded {
     /** {@code count:i32}: where the epoch's generations begin (H2). It is the first record of the epoch's first entry. */
     EPOCH_START(13),
     /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. */
-    WRITE_WITH_TOKEN(14);
+    WRITE_WITH_TOKEN(14),
+    /** {@code cluster:i64}, the body of a STEP frame, and a bitmap of that cluster's shards. */
+    ENTER_STEP(20),
+    /** A list of the blanks and forwarders that a founding frees. */
+    PRUNE(21);
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -85,7 +85,8 @@ public final class Shard implements StateMachine {
         whenConfirmed(_ -> {
             // X7. Neither image of a locked object will do: its home may have committed, and may not.
             LockTable.Prepared writer = state.locks.writerOf(ref);
-            if (!contains(ref)) refusal.accept(AdminCommand.NO_SUCH_OBJECT);
+            if (state.heap.isLost(ref)) refusal.accept(AdminCommand.LOST_OBJECT);
+            else if (!contains(ref)) refusal.accept(AdminCommand.NO_SUCH_OBJECT);
             else if (isBlank(ref))
                 refusal.accept(AdminCommand.BLANK_OBJECT + ": a program has reserved it. A transaction may have"
                         + " committed its contents on another shard, which has yet to deliver them.");
@@ -190,6 +191,8 @@ public final class Shard implements StateMachine {
             case COLLECTOR -> state.collector.apply(record);
             case EPOCH_START -> state.heap.startEpochAt(record.i32());
             case PEERS -> state.peers.read(record);
+            case ENTER_STEP -> state.founding.enter(record, state);
+            case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i32());
                 if (session != null) state.sessions.forget(session, record.i64());

@@ -20,9 +20,12 @@ import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.PassedReadMessage;
+import io.driftwood.wire.message.ProbeAckMessage;
+import io.driftwood.wire.message.ProbeMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.ShortcutMessage;
+import io.driftwood.wire.message.StepMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
@@ -48,6 +51,7 @@ final class ShardLeader {
     private final LockMonitor lockMonitor;
     private final StuckMoves stuckMoves;
     private final ForgottenMoves forgottenMoves;
+    private final FoundingSteps founding;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -82,6 +86,7 @@ final class ShardLeader {
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
         this.stuckMoves = new StuckMoves(state, log, startNs);
         this.forgottenMoves = new ForgottenMoves(state, routes, loop);
+        this.founding = new FoundingSteps(state, log, context);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -107,6 +112,8 @@ final class ShardLeader {
     }
 
     void receive(MessageType type, Link from, Reader body) {
+        // Whatever is dropped here is sent again.
+        if (type != MessageType.STEP && founding.isDormant()) return;
         // The body itself stays where it is, since a migration's goes into the log whole.
         peek.wrap(body.array(), body.position(), body.remaining());
         switch (type) {
@@ -128,6 +135,9 @@ final class ShardLeader {
                 forgottenMoves.acknowledged(ack);
                 if (state.outgoing.awaits(ack)) log.add(RecordKind.MOVE_ACK, body);
             }
+            case STEP -> founding.asked(from, StepMessage.read(peek));
+            case PROBE -> founding.probed(from, ProbeMessage.read(peek));
+            case PROBE_ACK -> founding.answered(ProbeAckMessage.read(peek));
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case DELIVER -> deliver(from, DeliverMessage.read(peek), body);
             case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
@@ -161,6 +171,10 @@ final class ShardLeader {
     }
 
     void endTurn() {
+        if (founding.isDormant()) {
+            log.flush();
+            return;
+        }
         handler.endTurn();
         deliveries.endTurn();
         lockMonitor.endTurn();
@@ -172,7 +186,9 @@ final class ShardLeader {
     }
 
     boolean slice() {
-        boolean worked = inbox.slice();
+        if (founding.isDormant()) return false;
+        boolean worked = founding.slice();
+        worked |= inbox.slice();
         worked |= collector.slice();
         return handler.referrers.slice() || worked || handler.isBehind();
     }

@@ -28,6 +28,7 @@ final class ShardState implements RootProvider {
     final TransactionHome home;
     final TransactionParticipant participant;
     final Peers peers = new Peers();
+    final FoundingState founding = new FoundingState();
 
     private final ShardObserver observer;
 
@@ -114,6 +115,7 @@ final class ShardState implements RootProvider {
         incoming.write(out.next());
         sessions.write(out);
         peers.write(out.next());
+        founding.write(out.next());
         locks.write(out.next());
         claims.write(out.next());
         outbox.write(out.next());
@@ -132,6 +134,7 @@ final class ShardState implements RootProvider {
         incoming.read(in);
         sessions.read(in);
         peers.read(in);
+        founding.read(in);
         locks.read(in);
         claims.read(in);
         outbox.read(in);

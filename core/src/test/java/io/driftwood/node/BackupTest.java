@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.founding.FoundingPlan;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.MemberStatus;
@@ -130,12 +131,13 @@ class BackupTest {
     }
 
     private void restore(Disks disks, String... without) {
-        for (SavedCluster owner : check(disks, without).restoreAs(RESTORED, cluster.random)) {
-            putBack(owner.address(), disks.of(owner.address()));
-            cluster.files(owner.address()).putAll(owner.files(diskWith(Map.of()).blockBytes()));
-            cluster.knownCopies.remove(owner.address());
-            startRestored(owner.address());
-        }
+        FoundingPlan plan = check(disks, without).restoreAs(RESTORED, cluster.random);
+        disks.byNode.forEach((node, files) -> {
+            putBack(node, files);
+            cluster.files(node).putAll(plan.files(diskWith(Map.of()).blockBytes()));
+            cluster.knownCopies.remove(node);
+            startRestored(node);
+        });
     }
 
     private void startRestored(String node) {

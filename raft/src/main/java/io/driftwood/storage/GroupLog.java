@@ -61,6 +61,11 @@ public final class GroupLog {
         return entries;
     }
 
+    /** Has {@link #takeRecovered} give these next. */
+    public void handBack(List<RecoveredEntry> entries) {
+        recovered = entries;
+    }
+
     /** Empty until it is first set. */
     public byte[] state() {
         return state;

@@ -29,7 +29,7 @@ public final class Storage {
 
     private final Loop loop;
     private final StorageSettings settings;
-    private final boolean hasLostItsEnd;
+    private boolean hasLostItsEnd;
     private final boolean hadHeadRecord;
     private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
@@ -139,6 +139,11 @@ public final class Storage {
      */
     public boolean hasLostItsEnd() {
         return hasLostItsEnd;
+    }
+
+    /** For a caller that makes the logs as they are the beginning of a new cluster, in which they lack nothing. */
+    public void acceptLostEnd() {
+        hasLostItsEnd = false;
     }
 
     /**

@@ -4,10 +4,11 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.driftwood.founding.FoundingPlan;
 import io.driftwood.node.Backup;
 import io.driftwood.node.DirectoryCopy;
-import io.driftwood.node.SavedCluster;
 import io.driftwood.platform.StillLoop;
+import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
@@ -120,33 +121,33 @@ public final class Restore {
 
     /** @param to a directory that is empty, or is not there */
     public void writeTo(Path to, String name) throws IOException {
-        List<SavedCluster> owners = backup.restoreAs(name, new SecureRandom());
+        FoundingPlan plan = backup.restoreAs(name, new SecureRandom());
         if (Files.exists(to) && !list(to).isEmpty()) throw new IllegalArgumentException(to + " is not empty");
         if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()))
             throw new IllegalArgumentException(to + " is inside the backup");
-        Files.createDirectories(to, OwnerOnly.DIRECTORY);
+        DurableFiles.createDirectories(to, OwnerOnly.DIRECTORY);
         Path unfinished = Files.createDirectory(to.resolve(UNFINISHED), OwnerOnly.DIRECTORY);
         try {
             List<DirectoryCopy> written = new ArrayList<>();
             for (int i = 0; i < parts.size(); i++) {
                 Path directory = unfinished.resolve(parts.get(i).path);
-                write(from.resolve(parts.get(i).path), directory, owners.get(i));
+                write(from.resolve(parts.get(i).path), directory, plan);
                 written.add(inspect(directory));
             }
             var _ = new Backup(written, without); // What has been written must pass too.
-            try (Stream<Path> all = Files.walk(unfinished)) {
-                for (Path directory : all.filter(Files::isDirectory).toList()) sync(directory);
-            }
+            DurableFiles.syncTree(unfinished);
             for (Path each : list(unfinished)) Files.move(each, to.resolve(unfinished.relativize(each)), ATOMIC_MOVE);
         } finally {
             delete(unfinished);
         }
-        sync(to);
+        DurableFiles.sync(to);
+        // It may have been made for this a moment ago, and its name is not safe until its parent is synced.
+        DurableFiles.sync(to.toRealPath().resolve(".."));
     }
 
-    private void write(Path source, Path target, SavedCluster owner) throws IOException {
+    private void write(Path source, Path target, FoundingPlan plan) throws IOException {
         Files.createDirectories(target, OwnerOnly.DIRECTORY);
-        SortedMap<String, byte[]> identity = owner.files(ReadOnlyDisk.BLOCK_BYTES);
+        SortedMap<String, byte[]> identity = plan.files(ReadOnlyDisk.BLOCK_BYTES);
         // First, so that no node can take a part of this for a directory of the old cluster.
         for (var file : identity.entrySet())
             copy(new ByteArrayInputStream(file.getValue()), target.resolve(file.getKey()));
@@ -162,12 +163,6 @@ public final class Restore {
                 FileChannel out = FileChannel.open(target, Set.of(WRITE, CREATE_NEW), OwnerOnly.FILE)) {
             source.transferTo(Channels.newOutputStream(out));
             out.force(true);
-        }
-    }
-
-    private static void sync(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
         }
     }
 

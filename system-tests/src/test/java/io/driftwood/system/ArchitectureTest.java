@@ -41,10 +41,11 @@ class ArchitectureTest {
             Map.entry("raft", "storage"),
             Map.entry("gc", "heap"),
             Map.entry("shard", "heap gc raft"),
-            Map.entry("directory", "gc raft routing"),
-            Map.entry("node", "gc directory raft routing shard storage"),
-            Map.entry("server", "directory node raft shard storage transport"),
-            Map.entry("simulator", "client gc directory heap node raft routing shard storage"),
+            Map.entry("directory", "founding gc raft routing"),
+            Map.entry("founding", "directory raft storage"),
+            Map.entry("node", "founding gc directory raft routing shard storage"),
+            Map.entry("server", "founding directory node raft shard storage transport"),
+            Map.entry("simulator", "client founding gc directory heap node raft routing shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("embedded", "client node server transport"),
@@ -56,7 +57,7 @@ class ArchitectureTest {
             Map.entry("testing", ""));
 
     private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
-            + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
+            + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 

@@ -22,6 +22,8 @@ public enum AdminCommand {
      * ObjectLayout#FIRST_DECLARED_TYPE}. It is never redirected.
      */
     USED_TYPES(false),
+    /** Answers a {@link FoundingReport}: how far the cluster's founding has come, and what it has found to be lost. */
+    FOUNDING(true),
     /** Starts a cycle soon. */
     COLLECT(false),
     /** Answers a list of {@link ClusterStatus.Program}. */
@@ -61,6 +63,10 @@ public enum AdminCommand {
 
     /** How a refusal of {@link #OBJECT} begins, if the object is not in the heap. */
     public static final String NO_SUCH_OBJECT = "There is no such object. It may have been freed.";
+
+    /** Likewise, if it is not, and its reference is from before a loss. */
+    public static final String LOST_OBJECT =
+            "The object is lost. It was made before a salvage, and did not survive that or has been freed since.";
 
     /** Likewise, if it holds writes that may yet be undone. */
     public static final String LOCKED_OBJECT = "The object is locked by a transaction";

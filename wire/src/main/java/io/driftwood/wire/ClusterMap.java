@@ -24,7 +24,8 @@ public record ClusterMap(
         int rootShard,
         int highestNode,
         int highestShard,
-        LostShards lost) {
+        LostShards lost,
+        Ancestry ancestry) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
@@ -40,7 +41,8 @@ public record ClusterMap(
                 root,
                 nodes.size(),
                 shards.size(),
-                LostShards.NONE);
+                LostShards.NONE,
+                Ancestry.NONE);
     }
 
     /**
@@ -135,24 +137,36 @@ public record ClusterMap(
 
     public ClusterMap withLost(LostShards next) {
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next);
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next, ancestry);
     }
 
-    public ClusterMap withCluster(long id) {
-        return new ClusterMap(id, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost);
+    public ClusterMap withAncestry(Ancestry next) {
+        return new ClusterMap(
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost, next);
     }
 
     public ClusterMap withVersion(long next) {
-        return new ClusterMap(cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost);
+        return new ClusterMap(
+                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost, ancestry);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
-                cluster, version, List.copyOf(next), directoryGroup, shards, rootShard, highest, highestShard, lost);
+                cluster,
+                version,
+                List.copyOf(next),
+                directoryGroup,
+                shards,
+                rootShard,
+                highest,
+                highestShard,
+                lost,
+                ancestry);
     }
 
     public ClusterMap withDirectory(ShardEntry next) {
-        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, lost);
+        return new ClusterMap(
+                cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, lost, ancestry);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -165,7 +179,7 @@ public record ClusterMap(
                         .findFirst()
                         .orElse(0);
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, lost);
+                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, lost, ancestry);
     }
 
     public void write(Writer out) {
@@ -173,6 +187,7 @@ public record ClusterMap(
         directoryGroup.write(out);
         out.list(shards, ShardEntry::write).u16(rootShard);
         lost.write(out.i32(highestNode).u16(highestShard));
+        ancestry.write(out);
     }
 
     public static ClusterMap read(Reader in) {
@@ -185,6 +200,7 @@ public record ClusterMap(
                 in.u16(),
                 in.i32(),
                 in.u16(),
-                LostShards.read(in));
+                LostShards.read(in),
+                Ancestry.read(in));
     }
 }

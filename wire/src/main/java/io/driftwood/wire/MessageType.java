@@ -67,6 +67,12 @@ public enum MessageType implements Coded {
     SHORTCUT(50, Sender.NODE),
     CYCLE(24, Sender.NODE),
 
+    // A founding: from the coordinator to a shard and back, and between shards
+    STEP(60, Sender.NODE),
+    STEP_DONE(61, Sender.NODE),
+    PROBE(62, Sender.NODE),
+    PROBE_ACK(63, Sender.NODE),
+
     // Families of messages, each with a second code: within a Raft group, and between nodes and the directory
     REPLICATION(22, Sender.NODE),
     MEMBERSHIP(23, Sender.NODE);

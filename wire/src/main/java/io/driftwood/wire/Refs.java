@@ -55,6 +55,11 @@ public final class Refs {
         return generation(ref) >>> COUNT_BITS;
     }
 
+    /** H2: the {@link Ancestry#era} in which the object was made. */
+    public static int era(long ref) {
+        return generation(ref) >>> COUNT_BITS;
+    }
+
     /** Stands, inside one request, for the object made by its {@code index}th ALLOCATE or OPEN_CHANNEL, from 0. */
     public static long name(int index) {
         return of(NAMES, index, 0);

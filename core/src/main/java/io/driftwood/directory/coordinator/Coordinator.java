@@ -13,6 +13,7 @@ import io.driftwood.directory.status.CycleProgress;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.directory.status.StatusService;
 import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.founding.FoundingDriver;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
@@ -56,6 +57,7 @@ public final class Coordinator {
     private final RoomMonitor room;
     private final AdminCommandHandler commands;
     private final StatusService statusService;
+    private final FoundingDriver founding;
     private final ProgramSkips skips = new ProgramSkips();
     private @Nullable GcCoordinator gcCoordinator;
     private List<Shortage> shortages = List.of();
@@ -89,6 +91,7 @@ public final class Coordinator {
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
+        founding = new FoundingDriver(new FoundingRegistry(state, proposals, editor), host.routes(), host.loop());
         state.departuresKeptBoundary = false;
         host.loop().schedule(0, this::tick);
     }
@@ -114,6 +117,7 @@ public final class Coordinator {
             leases.expireSilent();
             if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), cycle());
             if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());
+            founding.tick();
             editor.tick();
         }
     }
@@ -134,12 +138,10 @@ public final class Coordinator {
             clock.start(); // A new cluster has no node or program to misjudge.
             ClusterIdentity first = host.draftIdentity();
             if (first != null) adopt(first);
+        } else if (state.identity().isNone() && known.map().ancestry().isFounding()) {
+            adopt(known);
         } else if (known.map().version() > state.map().version()) {
             adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map(), state.map())));
-        } else if (known.map().cluster() != state.map().cluster()) {
-            // F4: the log is from a backup, and the nodes were given a new id and secret when it was restored.
-            ClusterMap restored = state.map().withCluster(known.map().cluster());
-            adopt(new ClusterIdentity(known.secret(), restored.withVersion(restored.version() + 1)));
         } else {
             serve();
         }
@@ -182,8 +184,17 @@ public final class Coordinator {
                 .toList();
     }
 
+    public FoundingDriver founding() {
+        return founding;
+    }
+
+    private boolean isFounding() {
+        return state.map().ancestry().isFounding();
+    }
+
+    /** A program that comes during a founding gets no answer, and so waits as it would for an election. */
     public void join(Link from, JoinMessage join) {
-        leases.join(from, join);
+        if (!isFounding()) leases.join(from, join);
     }
 
     /** Takes a frame whose program and key have been checked. */
@@ -211,6 +222,7 @@ public final class Coordinator {
                             + state.cycles().begun() + ".");
             }
             case INHERIT -> answerHeir(request);
+            case FOUNDING -> request.answer(founding.report()::write);
             case EVICT -> commands.evict(request);
             case DRAIN -> commands.drain(request, true);
             case UNDRAIN -> commands.drain(request, false);
@@ -263,6 +275,8 @@ public final class Coordinator {
     private final class CycleRegistry implements DirectoryView {
         @Override
         public int[] openShards() {
+            // The collector is shown no shard until the founding has ended, so it neither polls nor begins a cycle.
+            if (isFounding()) return new int[0];
             return state.map().shards().stream()
                     .filter(ShardEntry::open)
                     .mapToInt(ShardEntry::id)
@@ -272,6 +286,7 @@ public final class Coordinator {
         /** Only those that every founder has on its disk: from then on a founder's loss is an ordinary failure. */
         @Override
         public int[] openingShards() {
+            if (isFounding()) return new int[0];
             return state.map().shards().stream()
                     .filter(shard -> !shard.open() && liveness.isSettled(shard))
                     .mapToInt(ShardEntry::id)

@@ -7,6 +7,7 @@ import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.wire.Routes;
 import org.jspecify.annotations.Nullable;
 
 /** The node that a member of the directory runs on, as that member sees it. */
@@ -14,6 +15,8 @@ public interface DirectoryHost {
     int node();
 
     Loop loop();
+
+    Routes routes();
 
     DirectorySettings settings();
 

@@ -76,6 +76,7 @@ final class ProblemList {
         shards.stream().filter(ClusterStatus.Group::open).forEach(groups::add);
         if (map.lost().awaited()) add(StatusFormat.CYCLES_AWAIT_NODES);
         groups.forEach(this::ofLeftOut);
+        if (map.ancestry().isFounding()) add(StatusFormat.BEING_FOUNDED);
         if (map.rootShard() == 0) add("No shard has opened yet.");
         groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
         if (liveness.isMassSilence()) {

@@ -106,6 +106,16 @@ public final class ShardCollector {
         return state.expired().count();
     }
 
+    /** The highest id that any fence here has known of. */
+    public int highestProgram() {
+        return state.expired().highest();
+    }
+
+    /** The latest that this shard has taken part in. */
+    public long cycle() {
+        return state.cycle();
+    }
+
     public boolean isFenced(int program) {
         return state.expired().excludes(program);
     }
@@ -172,7 +182,8 @@ public final class ShardCollector {
         }
     }
 
-    private void fence(ExpiredPrograms fence) {
+    /** Only while applying an entry. */
+    public void fence(ExpiredPrograms fence) {
         state.fence(fence);
         if (leader != null) leader.local.fenced(state.expired());
         roots.fenced(state.expired());

@@ -222,6 +222,48 @@ public final class RaftLog {
         return refillingFor.contains(OLD_COPY) && !isEmpty();
     }
 
+    /**
+     * For a new cluster: ends the log with a configuration of just these voters, and counts all of it as committed and whole. What
+     * it appends depends on the entries alone, so an old snapshot of this disk that does it again gets the same log.
+     */
+    public void found(List<Identity> voters) {
+        Configuration next = configuration;
+        for (Identity member : configuration.members()) next = next.without(member.node());
+        for (Identity voter : voters) next = next.withVoter(voter);
+        Writer entry = new Writer();
+        next.write(entry);
+        int entryTerm = lastTerm() + 1;
+        term = Terms.of(next.epoch(), entryTerm);
+        refillingFor = List.of();
+        tombstone = LogPosition.START;
+        append(lastIndex() + 1, entryTerm, EntryTag.of(EntryTag.CONFIGURATION, 0), entry.array(), 0, entry.length());
+    }
+
+    /**
+     * For a new cluster: forgets the copy, and all that it knew of the former cluster's terms and commits.
+     *
+     * @param whySetAside null to delete it at once
+     * @param marks see {@link #refillingFor}
+     */
+    public void startAgain(@Nullable String whySetAside, List<Long> marks) {
+        if (whySetAside != null && !isEmpty()) stored.setAside(whySetAside);
+        else stored.resetTo(null);
+        restartAt(null);
+        term = 0;
+        refillingFor = marks;
+        tombstone = LogPosition.START;
+        saveState();
+    }
+
+    /** Lets another instance open the same group in the same storage. This one must not be used again. */
+    public void handBack() {
+        List<RecoveredEntry> all = new ArrayList<>();
+        for (long index = checkpointIndex() + 1; index <= lastIndex(); index++)
+            all.add(new RecoveredEntry(
+                    index, termAt(index), tagAt(index), entries.handle(index), (int) bytes(index - 1, index)));
+        stored.handBack(all);
+    }
+
     /** Whether a log that has come as far as that can be continued from this one. */
     public boolean continues(LogPosition position) {
         long index = position.index();

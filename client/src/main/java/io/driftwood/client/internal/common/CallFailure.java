@@ -15,6 +15,7 @@ public record CallFailure(Kind kind, String message, boolean mayHaveRun) {
         BAD_ARGUMENT,
         WRONG_TYPE,
         FREED,
+        LOST,
         NO_TICKET,
         EXPIRED,
         CLOSED,

@@ -96,6 +96,25 @@ public final class ShardSelector {
         return entry == null ? 0 : entry.epoch();
     }
 
+    public boolean isOpen(int shard) {
+        return isOpen.get(shard);
+    }
+
+    /** Every map of a cluster lists all the shards that it was founded on, so even an old one can tell. */
+    public boolean isOfLostShard(long ref) {
+        return ref != Refs.NULL
+                && !Refs.isName(ref)
+                && !isOpen(Refs.shard(ref))
+                && maps.routes().map().ancestry().isFromBeforeALoss(ref);
+    }
+
+    /** What to tell a caller whose reference names no object. */
+    public CallFailure missing(long ref) {
+        return maps.routes().map().ancestry().isFromBeforeALoss(ref)
+                ? new CallFailure(CallFailure.Kind.LOST, Refs.format(ref) + " is lost: it did not survive a salvage")
+                : new CallFailure(CallFailure.Kind.FREED, Refs.format(ref) + " names no object");
+    }
+
     /** The shard has just refused for want of room, so others are preferred for a while. */
     public void foundFull(int shard) {
         room(shard).avoidUntilNs = loop.now() + AVOID_FULL_NS;

@@ -152,6 +152,11 @@ public final class Dispatcher implements OutcomeHandler {
             gather(request);
             return;
         }
+        long unlisted = lostWithItsShard(request, shard);
+        if (unlisted != Refs.NULL) {
+            fail(request, selector.missing(unlisted));
+            return;
+        }
         if (request.mayLeaveNeighbour && selector.orRoomier(shard) != shard) {
             request.leaveNeighbour();
             shard = ShardSelector.NONE;
@@ -168,6 +173,14 @@ public final class Dispatcher implements OutcomeHandler {
                 listener.exporting(request.heldRef(i));
         CallFailure refusal = sessions.get(shard).offer(request);
         if (refusal != null) fail(request, refusal);
+    }
+
+    /** One of the request's objects, if the shard that they name was lost so wholly that the map does not list it. Or null. */
+    private long lostWithItsShard(Request request, int aimedAt) {
+        if (selector.isOpen(aimedAt)) return Refs.NULL;
+        for (int i = 0; i < request.refCount(); i++)
+            if (request.use(i) != Use.VALUE && selector.isOfLostShard(request.heldRef(i))) return request.heldRef(i);
+        return Refs.NULL;
     }
 
     /** Points each target at where it was last seen, and returns their shard: NONE without targets, or APART. */
@@ -285,7 +298,7 @@ public final class Dispatcher implements OutcomeHandler {
                 if (presence == Presence.HERE || presence == Presence.MOVING) {
                     caller.done(at);
                 } else if (presence == Presence.GONE && (at == home || at == gone)) {
-                    caller.failed(new CallFailure(CallFailure.Kind.FREED, Refs.format(home) + " names no object"));
+                    caller.failed(selector.missing(home));
                 } else {
                     if (presence == Presence.GONE) forwarding.forget(home);
                     else forwarding.put(home, next);
@@ -331,7 +344,7 @@ public final class Dispatcher implements OutcomeHandler {
                 long missing = in.i64();
                 long home = request.targetAimedAt(missing);
                 if (home == Refs.NULL || home == missing) {
-                    fail(request, new CallFailure(Kind.FREED, Refs.format(missing) + " names no object"));
+                    fail(request, selector.missing(missing));
                 } else {
                     // The object moved on, and its forwarder here has been collected. The one at its home has not.
                     forwarding.forget(home);

@@ -1,0 +1,31 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.DirectoryRecord;
+import io.driftwood.directory.DirectoryState;
+import io.driftwood.founding.FoundingDriver;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.FoundingProgress;
+
+/** What the driver of a founding may know and do. */
+record FoundingRegistry(DirectoryState state, ProposalQueue proposals, MapEditor editor)
+        implements FoundingDriver.Directory {
+    @Override
+    public ClusterMap map() {
+        return state.map();
+    }
+
+    @Override
+    public FoundingProgress progress() {
+        return state.founding();
+    }
+
+    @Override
+    public void advance(FoundingProgress next, Runnable done) {
+        proposals.commit(new DirectoryRecord.AdvanceFounding(next), done);
+    }
+
+    @Override
+    public void open(int typesInUse, Runnable done) {
+        editor.edit(map -> map.withAncestry(map.ancestry().opened(typesInUse)), done);
+    }
+}

@@ -1,0 +1,118 @@
+package io.driftwood.founding;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Findings;
+import io.driftwood.wire.FoundingPhase;
+import io.driftwood.wire.FoundingProgress;
+import io.driftwood.wire.FoundingReport;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.StepDoneMessage;
+import io.driftwood.wire.message.StepMessage;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the shards through the phases of a founding. It lasts for one term of the directory, and starts from what that has logged. */
+public final class FoundingDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(FoundingDriver.class);
+    private static final long ASK_EVERY_NS = 100_000_000;
+
+    /** The directory, during this term. A callback runs once the change is applied, or never if the term ends first. */
+    public interface Directory {
+        ClusterMap map();
+
+        FoundingProgress progress();
+
+        void advance(FoundingProgress next, Runnable done);
+
+        /** Commits a map whose founding has ended. */
+        void open(int typesInUse, Runnable done);
+    }
+
+    private final Directory directory;
+    private final Routes routes;
+    private final Loop loop;
+
+    /** The findings of the shards that have finished the current step. */
+    private final TreeMap<Integer, Findings> finished = new TreeMap<>();
+
+    private long nextAskNs;
+    private boolean isCommitting;
+
+    public FoundingDriver(Directory directory, Routes routes, Loop loop) {
+        this.directory = directory;
+        this.routes = routes;
+        this.loop = loop;
+        nextAskNs = loop.nanoTime();
+    }
+
+    public void tick() {
+        if (isCommitting || !directory.map().ancestry().isFounding()) return;
+        FoundingProgress progress = directory.progress();
+        int[] waitingFor = waitingFor();
+        if (progress.phase() == FoundingPhase.OPEN) {
+            isCommitting = true;
+            directory.open(progress.findings().typesInUse(), () -> LOG.info("The cluster has been founded"));
+        } else if (waitingFor.length == 0) {
+            advance(next(progress));
+        } else if (loop.nanoTime() - nextAskNs >= 0) {
+            nextAskNs = loop.nanoTime() + ASK_EVERY_NS;
+            for (int shard : waitingFor) ask(shard, progress);
+        }
+    }
+
+    /** Every member is asked, since none may lead yet. */
+    private void ask(int shard, FoundingProgress progress) {
+        Writer frame = new StepMessage(progress.step(), progress.phase()).frame(new Writer(), shard);
+        Link leader = routes.toLeader(shard);
+        if (leader != null) leader.send(frame);
+        routes.sendToOthers(shard, frame);
+    }
+
+    public void finished(StepDoneMessage done) {
+        if (!isCommitting && done.step() == directory.progress().step()) finished.put(done.shard(), done.findings());
+    }
+
+    private FoundingProgress next(FoundingProgress now) {
+        Findings found = finished.values().stream().reduce(Findings.NONE, Findings::plus);
+        // A shard says all that it has pruned so far, since a new leader can't tell in which round that was.
+        if (now.phase() == FoundingPhase.PRUNE)
+            found = Findings.ofPrune(found.pruned() - now.findings().pruned());
+        FoundingPhase phase = switch (now.phase()) {
+            case DROP -> FoundingPhase.SETTLE;
+            case SETTLE -> directory.map().ancestry().hasLoss() ? FoundingPhase.PRUNE : FoundingPhase.SURVEY;
+            // A forwarder may have led to one that has only just been freed.
+            case PRUNE -> found.pruned() > 0 ? FoundingPhase.PRUNE : FoundingPhase.SURVEY;
+            case SURVEY, OPEN -> FoundingPhase.OPEN;
+        };
+        return new FoundingProgress(now.step() + 1, phase, now.findings().plus(found));
+    }
+
+    private void advance(FoundingProgress next) {
+        isCommitting = true;
+        directory.advance(next, () -> {
+            LOG.info("The founding goes on to {}", next.phase());
+            finished.clear();
+            isCommitting = false;
+            nextAskNs = loop.nanoTime();
+        });
+    }
+
+    private int[] waitingFor() {
+        return directory.map().shards().stream()
+                .filter(ShardEntry::open)
+                .mapToInt(ShardEntry::id)
+                .filter(shard -> !finished.containsKey(shard))
+                .toArray();
+    }
+
+    public FoundingReport report() {
+        boolean isOver = directory.progress().phase() == FoundingPhase.OPEN
+                || !directory.map().ancestry().isFounding();
+        return new FoundingReport(directory.map().ancestry(), directory.progress(), isOver ? new int[0] : waitingFor());
+    }
+}

@@ -1,0 +1,90 @@
+package io.driftwood.founding;
+
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns one node's logs into those of the new cluster. A crash keeps some of the changes, and to begin again makes the rest. */
+public final class FoundingLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(FoundingLogs.class);
+
+    private final FoundingPlan plan;
+    private final Storage storage;
+    private final int node;
+
+    /**
+     * The planned voters have no processes yet, so this incarnation stands for all of them. A node marks its empty log with it,
+     * which tells the recovery that the log is empty by design, and not because a disk was lost (R4).
+     */
+    private final long incarnation;
+
+    private FoundingLogs(FoundingPlan plan, Storage storage, int node) {
+        this.plan = plan;
+        this.storage = storage;
+        this.node = node;
+        incarnation = plan.map().cluster();
+    }
+
+    /**
+     * Call it before anything else has looked at the logs.
+     *
+     * @param node the node's id in the plan, or 0 if that does not list it
+     */
+    public static void prepare(FoundingPlan plan, Storage storage, int node) {
+        NavigableSet<Integer> groups = new TreeSet<>();
+        storage.groups().stream().map(GroupLog::id).forEach(groups::add);
+        if (plan.map().directoryGroup().isOn(node)) groups.add(Refs.DIRECTORY);
+        for (ShardEntry shard : plan.map().shards()) if (shard.isOn(node)) groups.add(shard.id());
+        // Whoever made the plan has taken account of what this disk lacks.
+        storage.acceptLostEnd();
+        groups.forEach(new FoundingLogs(plan, storage, node)::prepare);
+    }
+
+    private void prepare(int group) {
+        ShardEntry entry = group == Refs.DIRECTORY
+                ? plan.map().directoryGroup()
+                : plan.map().shard(group);
+        List<Identity> voters = IntStream.of(entry == null ? new int[0] : plan.founders(entry))
+                .mapToObj(id -> new Identity(id, incarnation))
+                .toList();
+        var log = new RaftLog(group, storage, new EntryCache(1));
+        ShardCopy source = plan.sourceOf(group);
+        boolean isFounder = voters.contains(new Identity(node, incarnation));
+        if (source == null || source.node() != node) {
+            giveUp(group, log, isFounder ? List.of(incarnation) : List.of());
+        } else if (!log.configuration().voters().equals(voters)) {
+            if (source.end().index() == 0) giveUp(group, log, List.of());
+            goOnFrom(source, log, voters);
+        }
+        log.handBack();
+    }
+
+    private void goOnFrom(ShardCopy source, RaftLog log, List<Identity> voters) {
+        if (LogPosition.ORDER.compare(log.positionAt(log.lastIndex()), source.end()) == 0) {
+            log.found(voters);
+            return;
+        }
+        // To go on would lose writes that the plan counts on. The group waits, and an operator can make another plan.
+        LOG.error(
+                "This node no longer has the copy of shard {} that the cluster '{}' was to be founded on",
+                source.shard(),
+                plan.name());
+        log.startAgain("it is not the copy that the founding chose", List.of());
+    }
+
+    private void giveUp(int group, RaftLog log, List<Long> marks) {
+        boolean isKept = plan.otherCopies() == FoundingPlan.OtherCopies.SET_ASIDE && group != Refs.DIRECTORY;
+        log.startAgain(isKept ? "the cluster '" + plan.name() + "' was founded on another copy" : null, marks);
+    }
+}

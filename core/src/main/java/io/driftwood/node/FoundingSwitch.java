@@ -1,0 +1,39 @@
+package io.driftwood.node;
+
+import io.driftwood.founding.FoundingLogs;
+import io.driftwood.founding.FoundingPlan;
+import io.driftwood.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the plan that a node has found on its disk. Each write is durable before the next begins, and the node neither hears
+ * nor says anything until the last is. So after a crash it either begins again, or is simply a node of the new cluster.
+ */
+final class FoundingSwitch {
+    private static final Logger LOG = LoggerFactory.getLogger(FoundingSwitch.class);
+
+    private FoundingSwitch() {}
+
+    /**
+     * @param accepted run once the disk need no longer say that it is a copy
+     * @param done run when the node may start its groups
+     */
+    static void run(NodeContext self, FoundingPlan plan, Runnable accepted, Runnable done) {
+        Storage storage = self.storage;
+        Runnable finish = () -> {
+            accepted.run();
+            FoundingPlan.erase(storage, done);
+        };
+        SavedCluster saved = SavedCluster.load(storage);
+        // Its logs are the new cluster's already, and may have grown if the plan was only saved a second time.
+        if (saved != null && saved.identity().map().cluster() == plan.map().cluster()) {
+            finish.run();
+            return;
+        }
+        LOG.info("This node takes part in founding the cluster '{}'", plan.name());
+        FoundingLogs.prepare(plan, storage, self.id());
+        storage.whenDurable(
+                storage.position(), () -> CommitWitness.erase(storage, () -> self.save(plan.identity(), finish)));
+    }
+}

@@ -1,0 +1,207 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.Findings;
+import io.driftwood.wire.FoundingPhase;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ProbeAckMessage;
+import io.driftwood.wire.message.ProbeMessage;
+import io.driftwood.wire.message.StepMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a shard, for a PRUNE or a SURVEY. It takes a batch of references, asks their shards which of them name no object,
+ * and waits for all the answers before it takes the next. Nothing of it is replicated, so a new leader begins again.
+ */
+final class FoundingScan {
+    /** So many objects and references make a slice. */
+    private static final int SLICE_WORK = 4096;
+
+    /** So many references to other shards make a batch, and so many objects a record. */
+    private static final int BATCH = 16_384;
+
+    private final StepMessage step;
+    private final ShardState state;
+    private final Heap heap;
+    private final ProposalBatcher log;
+    private final Routes routes;
+    private final Loop loop;
+    private final Alarm alarm;
+    private final long resendNs;
+
+    private final ArrayDeque<Referrer> pins = new ArrayDeque<>();
+    private int slot;
+    private int field;
+
+    /** The batch's references, by the shard that has yet to answer for them. */
+    private final TreeMap<Integer, List<Referrer>> unanswered = new TreeMap<>();
+
+    private int batchSize;
+
+    /** Tells this batch's answers from any others, an earlier leader's too. It is 0 until the batch has been sent. */
+    private long token;
+
+    private long resendAtNs;
+    private final LongArrayList toPrune = new LongArrayList();
+    private int unappliedRecords;
+    private int typesInUse;
+    private long lostReferences;
+    private final List<Referrer> listed = new ArrayList<>();
+
+    FoundingScan(StepMessage step, ShardState state, ProposalBatcher log, ShardContext context) {
+        this.step = step;
+        this.state = state;
+        this.log = log;
+        heap = state.heap;
+        routes = context.routes();
+        loop = context.loop();
+        alarm = new Alarm(loop);
+        resendNs = context.settings().resendNs() / 2;
+        if (isPruning() || !routes.map().ancestry().hasLoss()) return;
+        state.pins.forEachRoot((name, ref) -> pins.add(Referrer.root(ref, Referrer.Kind.ROOT, 0, name)));
+        // A ticket's number is all that it takes to redeem it, so that is not shown.
+        state.pins.forEachTicket(ticket -> pins.add(Referrer.root(ticket.ref(), Referrer.Kind.TICKET, 0, "")));
+    }
+
+    int step() {
+        return step.step();
+    }
+
+    private boolean isPruning() {
+        return step.phase() == FoundingPhase.PRUNE;
+    }
+
+    private boolean hasSeenAll() {
+        return pins.isEmpty() && slot == heap.slotCount();
+    }
+
+    /** Null until the pass is over, and all that it has pruned is applied. */
+    @Nullable
+    Findings findings() {
+        if (!hasSeenAll() || !unanswered.isEmpty() || !toPrune.isEmpty() || unappliedRecords > 0) return null;
+        return isPruning()
+                ? Findings.ofPrune(state.founding.pruned())
+                : Findings.ofSurvey(typesInUse, lostReferences, listed);
+    }
+
+    /** Returns whether it did anything. */
+    boolean slice() {
+        if (!toPrune.isEmpty()) return proposePruning();
+        if (batchSize < BATCH && !hasSeenAll()) {
+            for (int work = 0; work < SLICE_WORK && !hasSeenAll(); work++) lookAtNext();
+            return true;
+        }
+        if (unanswered.isEmpty()) return false;
+        long nowNs = loop.nanoTime();
+        if (token == 0 || nowNs - resendAtNs >= 0) probe(nowNs);
+        alarm.ringWithin(resendAtNs - nowNs, nowNs);
+        return false;
+    }
+
+    private void lookAtNext() {
+        if (!pins.isEmpty()) {
+            check(pins.remove());
+            return;
+        }
+        if (heap.live().get(slot)) {
+            int type = heap.type(slot);
+            if (field == 0) noteObject(type);
+            boolean followsEdges = isPruning()
+                    ? type == ObjectLayout.FORWARDER
+                    : routes.map().ancestry().hasLoss();
+            if (followsEdges && field < ObjectLayout.refs(heap.header(slot))) {
+                long target = heap.getRef(slot, field);
+                if (target != Refs.NULL && !heap.contains(target))
+                    check(new Referrer(target, Referrer.Kind.OBJECT, heap.refAt(slot), field, type, ""));
+                field++;
+                return;
+            }
+        }
+        slot++;
+        field = 0;
+    }
+
+    private void noteObject(int type) {
+        // Every outbox is empty, so nothing will ever fill it. A call that met it would wait for ever (X4).
+        if (isPruning() && type == ObjectLayout.BLANK) toPrune.addLong(heap.refAt(slot));
+        int declared = type == ObjectLayout.CELL ? state.channels.typeOfMessageIn(slot) : type;
+        if (declared <= ObjectLayout.MAX_USER_TYPE)
+            typesInUse = Math.max(typesInUse, declared + 1 - ObjectLayout.FIRST_DECLARED_TYPE);
+    }
+
+    private void check(Referrer referrer) {
+        int shard = Refs.shard(referrer.target());
+        boolean isElsewhere = !heap.isLocal(referrer.target()) && (unanswered.containsKey(shard) || isOpen(shard));
+        if (isElsewhere) {
+            unanswered.computeIfAbsent(shard, _ -> new ArrayList<>()).add(referrer);
+            batchSize++;
+        } else if (!heap.contains(referrer.target())) {
+            leadsNowhere(referrer);
+        }
+    }
+
+    private boolean isOpen(int shard) {
+        var entry = routes.map().shard(shard);
+        return entry != null && entry.open();
+    }
+
+    private void leadsNowhere(Referrer referrer) {
+        if (isPruning()) {
+            toPrune.addLong(referrer.holder());
+            return;
+        }
+        lostReferences++;
+        if (listed.size() < Findings.MAX_LISTED) listed.add(referrer);
+    }
+
+    private void probe(long nowNs) {
+        boolean isRepeat = token != 0;
+        if (!isRepeat) token = loop.random().nextLong(1, Long.MAX_VALUE);
+        resendAtNs = nowNs + resendNs;
+        unanswered.forEach((shard, referrers) -> {
+            long[] refs = referrers.stream().mapToLong(Referrer::target).toArray();
+            Writer frame = new ProbeMessage(heap.shard(), step(), token, refs).frame(new Writer(), shard);
+            Link leader = routes.toLeader(shard);
+            if (leader != null) leader.send(frame);
+            if (isRepeat) routes.sendToOthers(shard, frame);
+        });
+    }
+
+    void answered(ProbeAckMessage ack) {
+        List<Referrer> asked = token == 0 || ack.token() != token ? null : unanswered.remove(ack.destination());
+        if (asked == null) return;
+        long[] absent = ack.absent();
+        Arrays.sort(absent);
+        for (Referrer referrer : asked) if (Arrays.binarySearch(absent, referrer.target()) >= 0) leadsNowhere(referrer);
+        if (!unanswered.isEmpty()) return;
+        batchSize = 0;
+        token = 0;
+    }
+
+    private boolean proposePruning() {
+        byte[] body = new Writer().longs(toPrune.toLongArray()).toArray();
+        if (!log.add(RecordKind.PRUNE, Reader.of(body), Priority.SYSTEM)) {
+            alarm.ringWithin(resendNs, loop.nanoTime());
+            return false;
+        }
+        toPrune.clear();
+        unappliedRecords++;
+        log.afterApply(() -> unappliedRecords--);
+        return true;
+    }
+}

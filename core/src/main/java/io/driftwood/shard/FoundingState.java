@@ -1,0 +1,95 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.wire.FoundingPhase;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** How far a shard has come in the latest founding that it has been part of, and what entering each step does. It is replicated. */
+final class FoundingState {
+    /** The id of the cluster that was being founded, or 0. A founding that never ended may be followed by another. */
+    private long cluster;
+
+    private int step;
+    private FoundingPhase phase = FoundingPhase.OPEN;
+    private long pruned;
+
+    /** The latest step that the shard has entered in that cluster's founding, or 0. */
+    int stepIn(long foundedCluster) {
+        return cluster == foundedCluster ? step : 0;
+    }
+
+    /** Whether the shard may speak to the other shards of that cluster. */
+    boolean hasBegunSettlingIn(long foundedCluster) {
+        return cluster == foundedCluster && phase != FoundingPhase.DROP;
+    }
+
+    long pruned() {
+        return pruned;
+    }
+
+    /** Takes the body of a {@link RecordKind#ENTER_STEP} record. A repeat changes nothing. */
+    void enter(Reader record, ShardState state) {
+        long foundedCluster = record.i64();
+        int next = record.i32();
+        if (next <= stepIn(foundedCluster)) return;
+        cluster = foundedCluster;
+        step = next;
+        phase = FoundingPhase.read(record);
+        switch (phase) {
+            case DROP -> drop(state);
+            case SETTLE -> settle(state, BitSet.valueOf(record.longs())::get);
+            // Every move has ended everywhere. What is left is of moves that their sources have lost, and would pin
+            // copies for ever, or be taken for the answers to new moves with the same numbers.
+            case PRUNE -> state.incoming.forgetAll();
+            case SURVEY, OPEN -> {}
+        }
+    }
+
+    private void drop(ShardState state) {
+        pruned = 0;
+        // The other shards may be at any other point of the cycle, or of an earlier one.
+        state.collector.giveUpCycle();
+        // That ends their sessions, and whatever they had leased.
+        state.collector.fence(new ExpiredPrograms(highestProgram(state), new int[0]));
+    }
+
+    /** A program has a session wherever it has written. */
+    static int highestProgram(ShardState state) {
+        return Math.max(state.collector.highestProgram(), state.sessions.highestProgram());
+    }
+
+    /** The usual exchanges do the rest. But a shard that the new cluster lacks would never answer. */
+    private static void settle(ShardState state, IntPredicate exists) {
+        state.peers.forgetAll();
+        state.outgoing.callOffAll(exists);
+        for (Outbox.Queue queue : state.outbox.queues())
+            if (!exists.test(queue.destination)) state.outbox.drop(queue.destination, queue.end());
+        for (LockTable.Prepared prepared : List.copyOf(state.locks.prepared()))
+            if (!exists.test(prepared.home)) state.participant.decide(prepared.id, false);
+    }
+
+    /** Takes the body of a {@link RecordKind#PRUNE} record. */
+    void prune(Reader record, ShardState state) {
+        for (long ref : record.longs()) {
+            if (phase != FoundingPhase.PRUNE || !state.heap.contains(ref)) continue;
+            state.collector.edges().free(Refs.slot(ref));
+            pruned++;
+        }
+    }
+
+    void write(Writer out) {
+        out.i64(cluster).i32(step).code(phase).i64(pruned);
+    }
+
+    void read(Reader in) {
+        cluster = in.i64();
+        step = in.i32();
+        phase = FoundingPhase.read(in);
+        pruned = in.i64();
+    }
+}

@@ -1,0 +1,136 @@
+package io.driftwood.shard;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.Ancestry;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Findings;
+import io.driftwood.wire.Findings.Doubt;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ProbeAckMessage;
+import io.driftwood.wire.message.ProbeMessage;
+import io.driftwood.wire.message.StepDoneMessage;
+import io.driftwood.wire.message.StepMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part in a founding: see {@code io.driftwood.founding}. It works on a step only once its log shows that the shard has
+ * entered it. So even a leader that has been deposed answers from a state that has all the earlier steps.
+ */
+final class FoundingSteps {
+    private final ShardState state;
+    private final ProposalBatcher log;
+    private final ShardContext context;
+    private int proposedStep;
+    private @Nullable FoundingScan scan;
+
+    FoundingSteps(ShardState state, ProposalBatcher log, ShardContext context) {
+        this.state = state;
+        this.log = log;
+        this.context = context;
+    }
+
+    private ClusterMap map() {
+        return context.routes().map();
+    }
+
+    private int step() {
+        return state.founding.stepIn(map().cluster());
+    }
+
+    /**
+     * Whether the shard must leave alone what the former cluster had under way. A cycle or a move would go on from states that may
+     * not fit together, and a decision would hide its transaction before that had been listed.
+     */
+    boolean isDormant() {
+        return map().ancestry().isFounding() && !state.founding.hasBegunSettlingIn(map().cluster());
+    }
+
+    void asked(Link from, StepMessage asked) {
+        if (!map().ancestry().isFounding()) return;
+        if (asked.step() > step()) propose(asked);
+        Findings findings = asked.step() == step() ? findings(asked) : null;
+        if (findings != null)
+            from.send(new StepDoneMessage(state.heap.shard(), asked.step(), findings)
+                    .frame(new Writer(), Refs.DIRECTORY));
+    }
+
+    private void propose(StepMessage asked) {
+        if (asked.step() <= proposedStep) return;
+        BitSet shards = new BitSet();
+        for (ClusterMap.ShardEntry shard : map().shards()) shards.set(shard.id(), shard.open());
+        Writer body = new Writer().i64(map().cluster());
+        asked.write(body);
+        body.longs(shards.toLongArray());
+        if (log.add(RecordKind.ENTER_STEP, Reader.of(body.toArray()), Priority.SYSTEM)) proposedStep = asked.step();
+    }
+
+    /** Null until the step is finished. */
+    private @Nullable Findings findings(StepMessage asked) {
+        return switch (asked.phase()) {
+            case DROP -> Findings.ofDrop(FoundingState.highestProgram(state), state.collector.cycle(), doubts());
+            case SETTLE -> isSettled() ? Findings.NONE : null;
+            case PRUNE, SURVEY -> {
+                if (scan == null || scan.step() != asked.step()) scan = new FoundingScan(asked, state, log, context);
+                yield scan.findings();
+            }
+            case OPEN -> null;
+        };
+    }
+
+    /** An inquiry may yet add an abort to the outbox, but only for a participant that is not settled itself. */
+    private boolean isSettled() {
+        return state.outbox.bytes() == 0
+                && state.locks.prepared().isEmpty()
+                && state.outgoing.all().isEmpty();
+    }
+
+    /** With no loss, the home's outbox or its silence decides each transaction rightly (X7). */
+    private List<Doubt> doubts() {
+        int shard = state.heap.shard();
+        List<Doubt> doubts = new ArrayList<>();
+        for (LockTable.Prepared prepared : state.locks.prepared()) {
+            // The home may have lost its commit, or have forgotten it because this shard had once applied it.
+            if (!mayHaveLostWrites(shard) && !mayHaveLostWrites(prepared.home)) continue;
+            for (LockTable.Lock lock : prepared.locks)
+                if (lock.isExclusive()) doubts.add(new Doubt(prepared.home, shard, lock.object()));
+        }
+        for (Outbox.Queue queue : state.outbox.queues()) {
+            // The participant may have lost its prepare, and then the commit will find nothing to keep.
+            if (!mayHaveLostWrites(queue.destination)) continue;
+            for (int left = state.outbox.commitsIn(queue); left > 0; left--)
+                doubts.add(new Doubt(shard, queue.destination, Refs.NULL));
+        }
+        return doubts;
+    }
+
+    private boolean mayHaveLostWrites(int shard) {
+        Ancestry ancestry = map().ancestry();
+        return ancestry.mayHaveLostWrites(shard) || map().shard(shard) == null;
+    }
+
+    /** A shard that is a step behind may have yet to free a forwarder which the asker should find gone. */
+    void probed(Link from, ProbeMessage probe) {
+        if (step() < probe.step()) return;
+        long[] absent = LongStream.of(probe.refs())
+                .filter(ref -> !state.heap.contains(ref))
+                .toArray();
+        from.send(new ProbeAckMessage(state.heap.shard(), probe.token(), absent).frame(new Writer(), probe.source()));
+    }
+
+    void answered(ProbeAckMessage ack) {
+        if (scan != null) scan.answered(ack);
+    }
+
+    /** Returns whether it did anything. */
+    boolean slice() {
+        if (scan != null && (scan.step() != step() || !map().ancestry().isFounding())) scan = null;
+        return scan != null && scan.slice();
+    }
+}
