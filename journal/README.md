@@ -75,6 +75,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Maps, sorted maps and indexes](collections.md) | One B+ tree with fence keys for all three; a shard searches a node, and the rest is transactions | Reads on YCSB are about three times as quick, and going through a map hundreds of times |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Ordinary types](ordinary-types.md) | Tagged bytes in one field, with handles in a list beside it; annotations rename and retire | All 13 types that a new user tried had been refused |
+| [Older writers](older-writers.md) | Merge a write with the value that it replaces, or refuse it; a guard on the shard keeps a flat put at one round trip | An older program's `update` erased two added fields, and an object was freed |
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |
 | [Shading the released jars](shading.md) | Netty, MicroRaft and Agrona go inside our jars, under other names | The client failed at start under Spring Boot 3.5 and 4.0.0 |
 | [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |

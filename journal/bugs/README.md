@@ -244,10 +244,11 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
 | [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
+| [old-program](old-program.md) | an older program's write erased the fields that a newer one had added | fixed |
 | [racing-declarations](racing-declarations.md) | after a loss, programs that declared together failed or were late, and a rejoin needed the roots' shard | fixed |
 | [recover-too-soon](recover-too-soon.md) | `recover SHARD` failed if it came just after the directory had been forced | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
-| [rivals-move](rivals-move.md) | `migrate` can report success for a move that was called off, if a rival then moves the object | **open** |
+| [rivals-move](rivals-move.md) | `migrate` can report success for a move that was called off, if a rival then moves the object | fixed |
 | [several-deadlines](several-deadlines.md) | a call on one key of a collection could take several deadlines | fixed |
 | [risen-rate](risen-rate.md) | a program whose rate rises as the network slows is held to its old rate | **open** |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |

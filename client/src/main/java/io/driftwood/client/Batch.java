@@ -216,6 +216,16 @@ public final class Batch {
         return end();
     }
 
+    /**
+     * The batch fails with a {@link ConflictException} unless the key has no value, or one that is on this shard, is of the draft's type, and
+     * has no more fields of any kind than the draft.
+     */
+    public Batch expectEntryFits(Ref table, byte[] key, Draft draft) {
+        draft.check();
+        begin(Op.EXPECT_ENTRY_FITS).target(table).ops.bytes(key).i64(draft.header());
+        return end();
+    }
+
     /** @param entries how many the table has now */
     public record Swapped(@Nullable Ref old, int entries) {}
 

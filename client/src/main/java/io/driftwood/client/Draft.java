@@ -157,7 +157,7 @@ public final class Draft {
         for (byte[] blob : blobs) out.raw(blob, 0, blob.length);
     }
 
-    private long header() {
+    long header() {
         return ObjectLayout.header(type, refs.length, longs.length, blobs.length) | flags;
     }
 

@@ -95,6 +95,14 @@ public final class Transaction {
         return soFar::readAsync;
     }
 
+    /** The same for one object alone. It asks nothing of the cluster if the object is mutable, and this attempt has read it. */
+    public synchronized CompletableFuture<View> recall(Ref object) {
+        Changes soFar = new Changes(writes.size(), created);
+        long id = idOf(object);
+        View known = isNew(object) || seen.containsKey(id) ? soFar.changed(id, seen.get(id)) : null;
+        return known != null ? CompletableFuture.completedFuture(known) : soFar.readAsync(object, ReadPath.NONE);
+    }
+
     /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
     public <T extends @Nullable Object> T exclusively(Supplier<T> call) {
         return calls.run(call, timeLeftNs());
@@ -428,11 +436,11 @@ public final class Transaction {
         return owner.copy(handle.owner, handle.id);
     }
 
-    /** This attempt's {@link Deferred} changes to the structure that begins at an object. They are made if need be. */
-    public synchronized <T extends Deferred> T deferred(Ref structure, Class<T> type, Supplier<T> make) {
+    /** This attempt's {@link Deferred} changes to the structure that begins at an object, or for null to none. They are made if need be. */
+    public synchronized <T extends Deferred> T deferred(@Nullable Ref structure, Class<T> type, Supplier<T> make) {
         checkRunning();
         if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
-        return type.cast(deferred.computeIfAbsent(structure.id(), id -> make.get()));
+        return type.cast(deferred.computeIfAbsent(structure == null ? type : structure.id(), key -> make.get()));
     }
 
     /** The transaction uses a structure that was opened by this name, so it is to be checked as {@link Scope#writeUnder} does. */

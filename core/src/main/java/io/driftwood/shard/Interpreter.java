@@ -192,7 +192,8 @@ final class Interpreter {
             else if (kind == FrameKind.WRITE) write(op, first);
             else throw new RequestFailure(op + " was sent as a read");
             if (hasConflict) return;
-            results.checkSize();
+            // A move is alone in its request, and its number is shorter than a refusal would be.
+            if (op != Op.MIGRATE) results.checkSize();
         }
         operands.end();
         // X9. Only now, since a prepare says that it has its turn after it has named its locks.
@@ -212,6 +213,7 @@ final class Interpreter {
                 results.blob(slot, blobField(slot));
             }
             case LOCATE -> locate(in.i64());
+            case GET_MOVE -> results.plain().code(state.outgoing.outcomeOf(in.i64()));
             case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
             case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
             case EXPECT_TYPE -> expectType(readable(), in.u16());
@@ -219,6 +221,7 @@ final class Interpreter {
             case EXPECT_ROOT -> expect(state.pins.root(rootName()) == in.i64());
             case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
             case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
+            case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readable(), in));
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
             case GET_FATE -> getFate(in.i32(), in.i64(), in.i32());
             case LIST_ROOTS -> {
@@ -255,7 +258,7 @@ final class Interpreter {
             case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> migrate(first, movable());
+            case MIGRATE -> results.plain().i64(migrate(first, movable()));
             case POST -> post(in.i64());
             case PREPARE -> prepare(first, transaction());
             case COMMIT -> state.home.commit(transaction(), peer(in.u16()));
@@ -477,11 +480,11 @@ final class Interpreter {
         results.ref(ticket.ref());
     }
 
-    private void migrate(boolean first, int slot) {
+    private long migrate(boolean first, int slot) {
         long home = in.i64();
         int destination = in.u16();
         if (!first || in.hasMore()) throw new RequestFailure("a migration must be alone in its request");
-        if (destination == heap.shard()) return;
+        if (destination == heap.shard()) return 0;
         if (destination == Refs.DIRECTORY) throw new RequestFailure("there is no shard " + destination);
         if (destination > Refs.MAX_SHARD) throw new RequestFailure(Limit.SHARD_NUMBER.exceededBy(destination));
         // Each step is repeated until it is answered, so a move that named no shard would never end.
@@ -490,8 +493,9 @@ final class Interpreter {
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
-        state.outgoing.start(slot, home, destination);
+        long move = state.outgoing.start(slot, home, destination);
         mutator.onRollback(state.outgoing::cancelLatest);
+        return move;
     }
 
     private void post(long blank) {

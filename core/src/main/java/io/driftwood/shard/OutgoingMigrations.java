@@ -5,6 +5,7 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -29,6 +30,7 @@ final class OutgoingMigrations {
     private final ShardCollector collector;
     private final Mutator mutator;
     private final TreeMap<Long, Move> moves = new TreeMap<>();
+    private final FailedMoves failed = new FailedMoves();
     private long started;
 
     /** Whether some move has reached a stage that the leader has not asked for yet. */
@@ -40,8 +42,8 @@ final class OutgoingMigrations {
         this.collector = collector;
     }
 
-    /** Step 1. The request ends in BUSY if too many are under way. */
-    void start(int slot, long home, int destination) {
+    /** Step 1. Returns the number of the move. The request ends in BUSY if too many are under way. */
+    long start(int slot, long home, int destination) {
         long sameWay = moves.values().stream()
                 .filter(move -> move.destination == destination)
                 .count();
@@ -61,6 +63,13 @@ final class OutgoingMigrations {
         for (int field = ObjectLayout.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.getRef(slot, field));
         hasNews = true;
+        return id;
+    }
+
+    MoveOutcome outcomeOf(long id) {
+        Move move = moves.get(id);
+        if (move != null && move.stage == Move.Stage.SAVE) return MoveOutcome.UNDER_WAY;
+        return id < nextId() ? failed.outcomeOf(id) : MoveOutcome.FORGOTTEN;
     }
 
     /** H2: a forced recovery must not reuse the number of a move that it lost, or it would be given that move's copy. */
@@ -119,6 +128,7 @@ final class OutgoingMigrations {
         check(heap.contains(move.object) && heap.isFrozen(slot), "T4: an object stays frozen until its copy is saved");
         heap.setFrozen(slot, false);
         if (copy == Refs.NULL) {
+            failed.add(move.id, MoveOutcome.NO_ROOM);
             finish(move);
             return;
         }
@@ -151,6 +161,7 @@ final class OutgoingMigrations {
         }
         heap.setFrozen(slot, false);
         collector.barrier().onUnpin(move.object);
+        failed.add(id, MoveOutcome.CALLED_OFF);
         move.stage = Move.Stage.DROP;
         move.asked = false;
         hasNews = true;
@@ -198,10 +209,12 @@ final class OutgoingMigrations {
 
     void write(Writer out) {
         out.i64(started).list(moves.values(), Move::write);
+        failed.write(out);
     }
 
     void read(Reader in) {
         started = in.i64();
         for (Move move : in.list(Move::read)) moves.put(move.id, move);
+        failed.read(in);
     }
 }

@@ -83,6 +83,7 @@ final class Prefetcher {
                         TAKE,
                         GET_ENTRY,
                         EXPECT_ENTRY,
+                        EXPECT_ENTRY_FITS,
                         SET_ENTRY,
                         SWAP_ENTRY -> addTarget(request, request.remaining() - 8);
                 default -> request.skip(request.remaining());

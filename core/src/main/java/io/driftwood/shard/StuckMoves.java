@@ -58,7 +58,7 @@ final class StuckMoves {
                 proposeToCallOff(move);
     }
 
-    /** A program takes a move that ends sooner for one that found no room. */
+    /** A move that has only just begun has its own wait, in case the destination has come back. */
     private static boolean isOld(Move move, long nowNs) {
         return nowNs - move.firstSeenAtNs > PATIENCE_NS || move.asked && nowNs - move.firstAskedAtNs > PATIENCE_NS;
     }

@@ -49,6 +49,22 @@ final class Tables {
         return entry != TableLayout.NOT_COVERED && value(slot, entry) == operands.target(in);
     }
 
+    /** A lock on the value need not be waited for, since a transaction that has prepared has already grown what it is going to. */
+    boolean expectFits(int slot, Reader in) {
+        int entry = search(slot, in);
+        if (entry == TableLayout.NOT_COVERED) return false;
+        long most = in.i64();
+        long value = value(slot, entry);
+        if (value == Refs.NULL) return true;
+        if (!heap.contains(value)) return false;
+        long header = heap.header(Refs.slot(value));
+        return ObjectLayout.type(header) == ObjectLayout.type(most)
+                && ObjectLayout.type(header) <= ObjectLayout.MAX_USER_TYPE
+                && ObjectLayout.refs(header) <= ObjectLayout.refs(most)
+                && ObjectLayout.longs(header) <= ObjectLayout.longs(most)
+                && ObjectLayout.blobs(header) <= ObjectLayout.blobs(most);
+    }
+
     boolean write(int slot, Reader in, boolean isSwap) {
         int entry = search(slot, in);
         if (entry == TableLayout.NOT_COVERED) return false;

@@ -12,6 +12,7 @@ import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -260,6 +261,7 @@ final class FuzzRun implements ShardObserver {
             next = Refs.shard(move.home()) == Rig.SHARD ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
             count(Event.MOVED_OUT);
         }
+        if (move.stage() == Move.Stage.SAVE && copy == Refs.NULL) state.failedMoves.put(id, MoveOutcome.NO_ROOM);
         if (next != null) state.departing.put(id, new ModelState.Departure(move.object(), move.home(), next));
         noteGarbage();
         rig.fromOtherShard(MessageType.MOVE_ACK, moveFrame(id, move.stage()).i64(copy));

@@ -123,10 +123,13 @@ final class HostileRequests {
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));
             case MIGRATE -> () -> userObject().i64(home()).u16(peer());
+            case GET_MOVE -> () -> out.i64(number(12));
             case EXPECT_IMAGE -> this::expectImage;
             case EXPECT_ROOT -> () -> rootName().i64(expected());
             case GET_ENTRY -> this::getEntry;
             case EXPECT_ENTRY -> () -> entry().i64(expected());
+            case EXPECT_ENTRY_FITS ->
+                () -> entry().i64(ObjectLayout.header(number(2), number(6), number(6), number(4)));
             case SET_ENTRY, SWAP_ENTRY -> () -> entry().u8(2 + number(8)).i64(value());
             case SET_IMAGE -> this::setImage;
             case POST ->

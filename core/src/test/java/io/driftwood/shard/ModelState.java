@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
@@ -31,6 +32,7 @@ final class ModelState {
     /** By the number of the move. */
     final TreeMap<Long, Departure> departing = new TreeMap<>();
 
+    final TreeMap<Long, MoveOutcome> failedMoves = new TreeMap<>();
     final TreeMap<Long, Long> arriving = new TreeMap<>();
     /** By the number of the transaction. */
     final TreeMap<Long, List<LockTable.Lock>> prepared = new TreeMap<>();
@@ -99,6 +101,7 @@ final class ModelState {
         copy.claims.putAll(claims);
         copy.queues.putAll(queues);
         copy.departing.putAll(departing);
+        copy.failedMoves.putAll(failedMoves);
         copy.arriving.putAll(arriving);
         copy.prepared.putAll(prepared);
         copy.committed.addAll(committed);
@@ -180,6 +183,24 @@ final class ModelState {
         departing.put(
                 id, new Departure(refs.isEmpty() ? Refs.NULL : put(create(), pinned), move.home, Move.Stage.DROP));
         isCallingOff = false;
+        failedMoves.put(id, MoveOutcome.CALLED_OFF);
+    }
+
+    MoveOutcome outcomeOf(long move) {
+        if (move <= 0 || move > departures) return MoveOutcome.FORGOTTEN;
+        Departure departure = departing.get(move);
+        if (departure != null && departure.stage == Move.Stage.SAVE) return MoveOutcome.UNDER_WAY;
+        return failedMoves.getOrDefault(move, MoveOutcome.MADE);
+    }
+
+    boolean fits(long value, long most) {
+        ModelObject object = objects.get(value);
+        if (object == null) return value == Refs.NULL;
+        return object.type() == ObjectLayout.type(most)
+                && object.type() <= ObjectLayout.MAX_USER_TYPE
+                && object.refs().size() <= ObjectLayout.refs(most)
+                && object.longs().size() <= ObjectLayout.longs(most)
+                && object.blobs().size() <= ObjectLayout.blobs(most);
     }
 
     boolean isFrozen(long ref) {

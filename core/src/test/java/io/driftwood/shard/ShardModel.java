@@ -129,10 +129,13 @@ final class ShardModel {
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
             case MIGRATE -> migrate(first, movable(), in.i64(), in.u16());
+            case GET_MOVE -> out.code(state.outcomeOf(in.i64()));
             case EXPECT_IMAGE -> expectImage(visible(), ModelObject.read(in));
             case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
             case GET_ENTRY -> getEntry(ModelTable.of(visible(), in));
             case EXPECT_ENTRY -> expect(ModelTable.of(visible(), in).value() == target());
+            case EXPECT_ENTRY_FITS ->
+                expect(state.fits(ModelTable.of(visible(), in).value(), in.i64()));
             case SET_ENTRY, SWAP_ENTRY -> writeEntry(op, writable());
             case SET_IMAGE -> setImage(writable(), ModelObject.read(in));
             case POST -> post(in.i64());
@@ -500,14 +503,14 @@ final class ShardModel {
 
     private Writer migrate(boolean first, long ref, long home, int destination) {
         require(first && !in.hasMore());
-        if (destination == Rig.SHARD) return out;
+        if (destination == Rig.SHARD) return out.i64(0);
         require(destination != Refs.DIRECTORY && destination <= Refs.MAX_SHARD);
         boolean isHomeKnown = Refs.shard(home) == Rig.SHARD || Refs.shard(home) == Rig.OTHER_SHARD;
         require(destination == Rig.OTHER_SHARD && isHomeKnown, Outcome.BUSY);
         require(!state.arriving.containsValue(ref), Outcome.FROZEN);
         require(state.departing.size() < 128, Outcome.BUSY);
         state.departing.put(++state.departures, new ModelState.Departure(ref, home, Move.Stage.SAVE));
-        return out;
+        return out.i64(state.departures);
     }
 
     private Writer expectImage(ModelObject object, ModelObject expected) {

@@ -92,7 +92,6 @@ class StrandedObjectsTest {
     }
 
     @Test
-    @KnownBug("rivals-move")
     void evenIfItIsTheObjectsFirst() {
         Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(0)));
         var _ = net.drop(frame -> frame.type() == MessageType.MOVE && frame.group() == 2);

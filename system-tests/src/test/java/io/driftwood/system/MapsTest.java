@@ -223,6 +223,9 @@ class MapsTest extends SmallCluster {
     private void takesOneRequestForEachCall(HeapMap<Integer, Counter> map, int checksForEachKey) {
         try (TypedScope scope = scope(0)) {
             scope.update(tx -> IntStream.range(0, 400).forEach(key -> map.put(tx, key, new Counter(0))));
+            // Most of these are on another shard than their keys, so the first put of each has to read what it
+            // replaces.
+            for (int key = 0; key < 20; key++) map.put(scope, key, new Counter(0));
             map.size(scope);
             AtomicInteger requests = new AtomicInteger();
             scope.raw().trace(span -> requests.addAndGet(span.refusal() == null ? 1 : 0));
@@ -234,6 +237,9 @@ class MapsTest extends SmallCluster {
                 assertNull(map.get(scope, key));
             }
             assertEquals((5 + checksForEachKey) * 20, requests.get());
+            map.put(scope, 0, new Counter(1));
+            map.remove(scope, 0);
+            assertEquals((5 + checksForEachKey) * 20 + 2 + checksForEachKey / 2, requests.get());
             assertFalse(map.set(scope, 0, Counter.COUNT, 3L));
             // These were left behind when their leaves were spread.
             for (int key = 20; key < 40; key++) assertTrue(map.set(scope, key, Counter.COUNT, 3L));

@@ -39,6 +39,7 @@ public enum Limit {
     MIGRATIONS(1024, "migrations under way from a shard"),
     MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),
     MIGRATIONS_PAST_OLDEST(1 << 12, "migrations begun since the oldest unfinished one to a shard"),
+    FAILED_MIGRATIONS(1 << 12, "failed migrations that a shard remembers"),
 
     TRANSACTION_LOCKS(4096, "objects of a transaction on a shard other than its home"),
     LOCKS(1 << 14, "locks on a shard"),

@@ -26,6 +26,8 @@ public enum Op implements Coded {
     GET_BYTES(5, Access.READS),
     /** {@code i64 -> presence:u8 location:i64}. See {@link Presence}. The location is a hint, and not held. */
     LOCATE(6, Access.READS),
+    /** {@code move:i64 -> outcome:u8}. The {@link MoveOutcome} of a migration from this shard. */
+    GET_MOVE(61, Access.READS),
     /** {@code target field ref ->}. The request ends in CONFLICT unless the field has this value. */
     EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
@@ -44,6 +46,11 @@ public enum Op implements Coded {
     GET_ENTRY(40, Access.READS),
     /** {@code target key:bytes ref ->}. The request ends in CONFLICT unless the key has this value, or for null, none. */
     EXPECT_ENTRY(41, Access.READS),
+    /**
+     * {@code target key:bytes header:i64 ->}. The request ends in CONFLICT unless the key has no value, or one that is on this shard, is
+     * of the header's type, and has no more fields of any kind than the header says.
+     */
+    EXPECT_ENTRY_FITS(60, Access.READS),
     /** {@code name:string -> ref}. Named roots live on {@link ClusterMap#rootShard}. */
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
@@ -117,8 +124,8 @@ public enum Op implements Coded {
     /** {@code ticket:i64 -> ref} */
     REDEEM_TICKET(31, Access.WRITES),
     /**
-     * {@code target home:i64 destination:u16 ->}. Starts a move (T4), and must be alone in its request. Home is the
-     * reference that the program holds; the target is where the object is now. LOCATE tells when the move is over.
+     * {@code target home:i64 destination:u16 -> move:i64}. Starts a move (T4), and must be alone in its request. Home is the
+     * reference that the program holds; the target is where the object is now. The result is for GET_MOVE, or 0 if it is there already.
      */
     MIGRATE(32, Access.WRITES),
     /** {@code blank:i64 image ->}. Has the shard deliver a small image, which may hold names, to another shard's blank (X1). */

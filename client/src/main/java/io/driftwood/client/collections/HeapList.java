@@ -209,6 +209,27 @@ public final class HeapList<T> implements AutoCloseable {
         return true;
     }
 
+    /**
+     * Replaces an element with what a function makes of it, atomically, and returns that. Either may be null, and the function may run more
+     * than once. The new element is a new object, which keeps what a newer program had stored in the old, as {@link HeapMap#update} does.
+     */
+    public @Nullable T update(Context context, long index, UnaryOperator<@Nullable T> change) {
+        return Parts.<@Nullable T>transact(context, tx -> {
+            Snapshot<T> old = read(tx, index, Fetch.alone());
+            T next = change.apply(old == null ? null : old.value());
+            if (next == null) {
+                set(tx, index, null);
+                return null;
+            }
+            Draft draft = old == null
+                    ? schema.encode(next)
+                    : tx.encodeInPlaceOf(heap.await(tx.raw().recall(old.handle().ref())), next);
+            Place place = Place.near(pages(tx).make(tx, pageNumber(index)));
+            set(tx, index, Handle.of(type, tx.raw().create(place, draft)));
+            return next;
+        });
+    }
+
     public boolean compareAndSet(
             Context caller, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
         Context context = Parts.forOneCall(caller);

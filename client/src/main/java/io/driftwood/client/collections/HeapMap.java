@@ -256,7 +256,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                                 : parts.tree.lookUp(new Source(context), bytes, path)));
     }
 
-    /** Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. */
+    /**
+     * Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. The new object keeps
+     * what a newer program had stored in that, and this program's record has no place for.
+     */
     public final @Nullable Handle<V> put(Context context, K key, V value) {
         return write(context, key, MapWriter.ALWAYS, MapWriter.Value.of(value));
     }
@@ -309,7 +312,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Sets one field of a key's value, in place. Returns false if the key has none. */
     public final <F> boolean set(Context caller, K key, Field<V, F> field, @Nullable F value) {
         Context context = Parts.forOneCall(caller);
-        if (context instanceof TypedScope scope) {
+        if (context instanceof TypedScope scope && !field.readsBeforeSetting(value)) {
             BTree tree = opened.get(scope).tree;
             byte[] bytes = encode(tree, key);
             Batch batch = scope.raw().batch();

@@ -3,6 +3,8 @@ package io.driftwood.client.collections;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.FreedException;
 import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.Place;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes one entry of a map. A plain call first tries a single batch, which does if the map has no index, and the leaf
- * has room. All else is a transaction.
+ * has room. All else is a transaction. So is replacing a value in which a newer program may have stored more than this one knows of, since
+ * the new value must be given that.
  */
 final class MapWriter<V> {
     static final Condition ALWAYS = new Condition(false, null);
@@ -61,6 +64,10 @@ final class MapWriter<V> {
             return new Value<>(null, handle);
         }
 
+        V requireRecord() {
+            return Objects.requireNonNull(record);
+        }
+
         boolean isRemoval() {
             return record == null && handle == null;
         }
@@ -83,13 +90,19 @@ final class MapWriter<V> {
         for (int tries = 0; tries < MAX_BATCHES && indexes.areNone(); tries++) {
             Ref leaf = tree.await(tree.route(new Source(scope), key)).node();
             if (isCramped(leaf) && !value.isRemoval()) break;
+            // The shard cannot see into nested values, so only a key that is absent can be given one unread.
+            if (replaces(condition, value)
+                    && !tree.schema.isFlat(value.requireRecord())
+                    && tree.await(tree.lookUp(new Source(scope), key, null)).value() != null) break;
             try {
                 return writeAtOnce(scope, leaf, key, condition, value);
             } catch (ConflictException staleOrFullOrUnexpected) {
                 Lookup found = tree.await(tree.lookUp(new Source(scope), key, null));
                 if (!condition.holdsFor(found)) return Handle.ofNullable(type, found.value());
                 if (found.tag() != indexes.plainTag()) break;
-                if (found.entries() < BTree.CAPACITY) continue;
+                boolean hasRoom = found.entries() < BTree.CAPACITY;
+                if (hasRoom && replaces(condition, value) && found.value() != null) break;
+                if (hasRoom) continue;
                 CompletableFuture<Boolean> mine = new CompletableFuture<>();
                 CompletableFuture<Boolean> theirs =
                         splitting.putIfAbsent(found.table().id(), mine);
@@ -107,6 +120,11 @@ final class MapWriter<V> {
             if (!SmallerLeaves.wouldHelp(refusal) || !makeLighter(scope, key, value)) throw refusal;
             return transact(scope, key, condition, value);
         }
+    }
+
+    /** Whether a record may take the place of a value, and so must keep what it does not know of that. */
+    private static boolean replaces(Condition condition, Value<?> value) {
+        return value.record != null && !condition.applies;
     }
 
     private boolean makeLighter(TypedScope scope, byte[] key, Value<V> value) {
@@ -150,8 +168,11 @@ final class MapWriter<V> {
     private @Nullable Handle<V> writeAtOnce(
             TypedScope scope, Ref leaf, byte[] key, Condition condition, Value<V> value) {
         Batch batch = scope.raw().batch().expectLong(leaf, TableLayout.TAG, indexes.plainTag());
+        Draft draft = value.record == null ? null : tree.schema.encode(value.record);
         if (condition.applies) batch.expectEntry(leaf, key, condition.expected);
-        Ref next = value.record != null ? batch.allocate(tree.schema.encode(value.record)) : Handle.refOf(value.handle);
+        else if (draft != null && tree.schema.isFlat(value.requireRecord())) batch.expectEntryFits(leaf, key, draft);
+        else if (draft != null) batch.expectEntry(leaf, key, null);
+        Ref next = draft != null ? batch.allocate(draft) : Handle.refOf(value.handle);
         Result<Batch.Swapped> swapped = batch.swapEntry(leaf, key, BTree.CAPACITY, next);
         return Parts.decide(batch::commit, () -> {
             Ref old = swapped.get().old();
@@ -162,12 +183,17 @@ final class MapWriter<V> {
 
     private @Nullable Handle<V> change(TypedTransaction tx, byte[] key, Condition condition, Value<V> value) {
         TreeChanges changes = TreeChanges.of(merger, tx);
-        Lookup found = tree.await(changes.lookUp(key, indexes.areNone() ? null : valuePath));
+        // After a loss the old value may be gone, which must not stop the write that mends the key.
+        boolean needsValue = !indexes.areNone()
+                || (replaces(condition, value)
+                        && !changes.hasLookedUp(key)
+                        && !tree.schema.heap().hasHadLoss());
+        Lookup found = tree.await(changes.lookUp(key, needsValue ? valuePath : null));
         Handle<V> old = Handle.ofNullable(type, found.value());
         if (!condition.holdsFor(found)) return old;
         List<Indexes.Kept<V>> kept = indexes.of(tx, found.tag());
         Ref next = value.record != null
-                ? tx.raw().create(Place.near(found.table()), tree.schema.encode(value.record))
+                ? tx.raw().create(Place.near(found.table()), inPlaceOf(tx, found, value.record))
                 : value.handle == null ? null : tx.raw().keep(value.handle.ref()); // A later call may give it back.
         if (!kept.isEmpty()) {
             V before = found.view() != null ? tx.snapshot(found.view(), type).value() : read(tx, old);
@@ -176,6 +202,18 @@ final class MapWriter<V> {
         }
         changes.put(key, next);
         return old;
+    }
+
+    private Draft inPlaceOf(TypedTransaction tx, Lookup found, V record) {
+        Ref old = found.value();
+        if (old == null) return tree.schema.encode(record);
+        try {
+            return tx.encodeInPlaceOf(
+                    found.view() != null ? found.view() : tree.await(tx.raw().recall(old)), record);
+        } catch (FreedException lost) {
+            if (!tree.schema.heap().hasHadLoss()) throw lost;
+            return tree.schema.encode(record);
+        }
     }
 
     private @Nullable V read(TypedTransaction tx, @Nullable Handle<V> value) {

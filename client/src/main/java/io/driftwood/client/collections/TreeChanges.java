@@ -11,6 +11,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
 import io.driftwood.client.collections.TreeNode.Entry;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
@@ -88,10 +89,18 @@ final class TreeChanges implements Deferred {
                 return found;
             });
         Lookup found = change.found;
-        if (change.value == null || path == null)
-            return completedFuture(new Lookup(found.table(), found.tag(), found.entries(), change.value, null));
+        if (change.value == null || path == null) {
+            // An immutable value is still as it was read, which spares a write after a read from asking for it again.
+            View same =
+                    !change.isChange() && found.view() != null && found.view().isImmutable() ? found.view() : null;
+            return completedFuture(new Lookup(found.table(), found.tag(), found.entries(), change.value, same));
+        }
         return tx.readAsync(change.value, path)
                 .thenApply(view -> new Lookup(found.table(), found.tag(), found.entries(), change.value, view));
+    }
+
+    boolean hasLookedUp(byte[] key) {
+        return known.containsKey(key);
     }
 
     /** The key must have been looked up. Null removes it. */

@@ -61,6 +61,11 @@ public final class Field<T, V> {
         return slot.member().label();
     }
 
+    /** For collections: whether setting this value must first read the old one, to keep what a newer program may have stored in it. */
+    public boolean readsBeforeSetting(@Nullable V value) {
+        return value != null && slot.isMerged();
+    }
+
     void checkMutable() {
         if (layout.isImmutable) throw new BadArgumentException(this + " cannot be set: its record is immutable");
     }

@@ -65,7 +65,7 @@ final class Lists {
         return element(find(holder, field), index);
     }
 
-    private static Ref element(View list, int index) {
+    static Ref element(View list, int index) {
         if (list.type() != TYPE) throw new WrongTypeException("expected a list, but found " + list);
         Ref element = list.getRef(index);
         if (element == null) throw new WrongTypeException(list + " holds null, which no list does");

@@ -39,6 +39,9 @@ final class RecordLayout {
     /** The reference fields that hold lists. */
     final int[] listFields;
 
+    /** Those that are {@link Slot#isMerged merged}. */
+    final List<Slot> mergedSlots;
+
     private final int refCount;
     private final int longCount;
     private final int bytesCount;
@@ -61,6 +64,7 @@ final class RecordLayout {
                 .filter(slot -> slot.kind().takesList())
                 .mapToInt(Slot::refField)
                 .toArray();
+        mergedSlots = slots.stream().filter(Slot::isMerged).toList();
         refCount = rowLength(places, Component::refField);
         longCount = rowLength(places, Component::longField);
         bytesCount = rowLength(places, Component::bytesField);
@@ -114,6 +118,30 @@ final class RecordLayout {
         return isImmutable ? draft.immutable() : draft;
     }
 
+    /** The same, with the fields that a newer program has added to an object of this type. */
+    Draft draftOver(View old, Object value) {
+        Draft draft = Draft.of(
+                old.type(),
+                Math.max(refCount, old.refCount()),
+                Math.max(longCount, old.longCount()),
+                Math.max(bytesCount, old.bytesCount()));
+        for (int field = refCount; field < old.refCount(); field++) draft.setRef(field, old.getRef(field));
+        for (int field = longCount; field < old.longCount(); field++) draft.setLong(field, old.getLong(field));
+        for (int field = bytesCount; field < old.bytesCount(); field++) draft.setBytes(field, old.getBytes(field));
+        store(value, new DraftSink(draft));
+        return isImmutable ? draft.immutable() : draft;
+    }
+
+    /** Whether an object of this type has anything that its record would not show. An empty field is the same as none. */
+    boolean hasMoreIn(View object) {
+        for (int field = refCount; field < object.refCount(); field++) if (!object.isNull(field)) return true;
+        for (int field = longCount; field < object.longCount(); field++) if (object.getLong(field) != 0) return true;
+        for (int field = bytesCount; field < object.bytesCount(); field++)
+            if (object.getBuffer(field).hasRemaining()) return true;
+        for (Slot slot : mergedSlots) if (slot.hasMoreIn(object)) return true;
+        return false;
+    }
+
     void store(Object value, Slot.Sink sink) {
         try {
             encoder.invokeExact(value, sink);
@@ -122,7 +150,7 @@ final class RecordLayout {
         }
     }
 
-    private record DraftSink(Draft draft) implements Slot.Sink {
+    record DraftSink(Draft draft) implements Slot.Sink {
         @Override
         public void setRef(int field, @Nullable Ref value) {
             draft.setRef(field, value);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * A later version of a program may add components at the end of a record. Older objects give null, zero or empty for
- * them, and older programs don't see them. It may also widen a number, rename a component with {@link HeapName}, or take
+ * them, and older programs don't see them, but keep them when they write. It may also widen a number, rename a component with {@link HeapName}, or take
  * one out with {@link Retired}. Any other change is a {@link DeclarationException}.
  */
 public final class Schema {
@@ -112,6 +112,14 @@ public final class Schema {
         return layout.draft(value, number(layout));
     }
 
+    /**
+     * For collections: whether all that a newer program can add to such a record shows in its object's number of fields. It does not if the
+     * record holds another, or a number that reads rounded once it has been widened.
+     */
+    public boolean isFlat(Object value) {
+        return RecordLayout.of(value.getClass()).mergedSlots.isEmpty();
+    }
+
     /** A record from what an untyped call read. If it has lists, the call must have followed them. */
     public <T> T decode(View view, Class<T> expected) {
         return decode(view, Lists.NONE, expected);
@@ -158,8 +166,13 @@ public final class Schema {
 
     /** None, for an object of a type that is not declared here. */
     int[] listFields(View view) {
-        RecordLayout layout = numbers.currentFor(view.type()).layoutOf(view.type());
+        RecordLayout layout = layoutOf(view);
         return layout == null ? NO_FIELDS : layout.listFields;
+    }
+
+    @Nullable
+    RecordLayout layoutOf(View view) {
+        return numbers.currentFor(view.type()).layoutOf(view.type());
     }
 
     /** Reads an object, what the fetch leads to, and the lists of them all. */

@@ -55,6 +55,8 @@ final class SimpleTypes {
         add(Character.class, value -> (long) value.charValue(), plain -> (char) ((Long) plain).intValue());
         add(Float.class, Float::doubleValue, plain -> ((Double) plain).floatValue());
         add(BigInteger.class, BigDecimal::new, plain -> ((BigDecimal) plain).toBigIntegerExact());
+        addRounding(Float.class, plain -> (double) ((Double) plain).floatValue());
+        addRounding(BigInteger.class, SimpleTypes::asWhole);
         addText(LocalTime.class, LocalTime::parse);
         addText(LocalDateTime.class, LocalDateTime::parse);
         addText(OffsetDateTime.class, OffsetDateTime::parse);
@@ -105,12 +107,24 @@ final class SimpleTypes {
         add(type, Number::longValue, plain -> narrow.apply(fitting((Long) plain, least, most)));
     }
 
+    private static void addRounding(Class<?> type, UnaryOperator<Object> round) {
+        BY_CLASS.put(type, Objects.requireNonNull(BY_CLASS.get(type)).rounding(round));
+    }
+
+    /** A decimal with a fraction cannot be read as a whole number at all, so only its scale can be lost. */
+    private static Object asWhole(Object plain) {
+        BigDecimal decimal = (BigDecimal) plain;
+        return decimal.stripTrailingZeros().scale() > 0 ? decimal : new BigDecimal(decimal.toBigInteger());
+    }
+
     private static <T> void addText(Class<T> type, Function<String, T> parse) {
         add(type, Object::toString, plain -> parse.apply((String) plain));
     }
 
     private static void addPrimitive(Class<?> type, Object zero) {
         ValueType boxed = Objects.requireNonNull(BY_CLASS.get(zero.getClass()));
-        BY_CLASS.put(type, new ValueType(type.getName(), zero, List.of(), boxed.flattener(), boxed.restorer()));
+        BY_CLASS.put(
+                type,
+                new ValueType(type.getName(), zero, List.of(), boxed.structure(), boxed.flattener(), boxed.restorer()));
     }
 }

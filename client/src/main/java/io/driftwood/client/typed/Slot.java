@@ -4,6 +4,7 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.wire.Utf8;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -11,6 +12,7 @@ import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +71,69 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
             case HANDLE_LIST -> storeList(handlesOf(value), sink);
             case VALUE_WITH_HANDLES -> {
                 List<Ref> refs = new ArrayList<>();
-                byte[] bytes = toBytes(value, refs);
-                sink.setBytesAndList(bytesField, bytes, refField, refs.isEmpty() ? null : Lists.draft(refs));
+                storeWithHandles(toBytes(value, refs), refs, sink);
             }
         }
+    }
+
+    /** Whether a newer program can store more in it than this one sees, so that a write must be merged with what it replaces. */
+    boolean isMerged() {
+        return member.type().structure() != Structure.Plain.VALUE;
+    }
+
+    // The rest of this group is only for a slot that is merged, and so holds a float or plain values.
+
+    boolean hasMoreIn(View view) {
+        try {
+            return member.type().structure().hasMore(plainIn(view, index -> index));
+        } catch (RuntimeException e) {
+            throw member.cannotRead(e);
+        }
+    }
+
+    /** @param refs gives what an index into {@link #listIn} stands for */
+    @Nullable
+    Object plainIn(View view, IntFunction<Object> refs) {
+        if (kind == Kind.NUMBER) return Double.longBitsToDouble(readLong(view));
+        return PlainValues.decode(readBytes(view), refs);
+    }
+
+    @Nullable
+    Ref listIn(View view) {
+        return kind.takesList() && refField < view.refCount() ? view.getRef(refField) : null;
+    }
+
+    @Nullable
+    Object flatten(@Nullable Object value) {
+        try {
+            return value != null
+                            && kind != Kind.NUMBER
+                            && value.equals(member.type().absent())
+                    ? null
+                    : member.type().flatten(value, 0);
+        } catch (RuntimeException e) {
+            throw member.cannotStore(e);
+        }
+    }
+
+    @Nullable
+    Object merge(@Nullable Object stored, @Nullable Object written) {
+        try {
+            return member.type().structure().merge(stored, written);
+        } catch (WrongTypeException e) {
+            throw new WrongTypeException(member.label() + " cannot be written: " + e.getMessage());
+        }
+    }
+
+    void storePlain(@Nullable Object plain, Sink sink) {
+        List<Ref> refs = new ArrayList<>();
+        if (kind == Kind.NUMBER) sink.setLong(longField, toLong(plain));
+        else if (kind == Kind.VALUE) sink.setBytes(bytesField, PlainValues.encode(plain, refs));
+        else storeWithHandles(PlainValues.encode(plain, refs), refs, sink);
+    }
+
+    private void storeWithHandles(byte[] bytes, List<Ref> refs, Sink sink) {
+        sink.setBytesAndList(bytesField, bytes, refField, refs.isEmpty() ? null : Lists.draft(refs));
     }
 
     private void storeList(List<Ref> refs, Sink sink) {

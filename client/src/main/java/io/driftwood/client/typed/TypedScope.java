@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
@@ -119,11 +120,16 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
-        write(object, field).set(value);
+        if (field.readsBeforeSetting(value)) update(tx -> tx.set(object, field, value));
+        else write(object, field).set(value);
     }
 
-    /** The same, as the last operation of a batch, which it commits. */
+    /** The same, as the last operation of a batch, which it commits. It is not for a field that {@link Field#readsBeforeSetting}. */
     public <T, V> void set(Batch batch, Handle<T> object, Field<T, V> field, @Nullable V value) {
+        if (field.readsBeforeSetting(value))
+            throw new BadArgumentException(
+                    field + " cannot be set in a batch, which could not keep what a newer program"
+                            + " has stored in it. Use a transaction");
         new FieldWrite(schema, batch, object, numberOf(object, field), field).set(value);
     }
 

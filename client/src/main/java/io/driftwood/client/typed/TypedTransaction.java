@@ -83,6 +83,26 @@ public final class TypedTransaction implements Context {
         return Handle.of(typeOf(value), tx.create(place, schema.encode(value)));
     }
 
+    /**
+     * Makes a changed copy of an object. Unlike {@link #create}, it keeps what a newer program has stored there, and this one's record
+     * has no place for. It blocks, unless the object is mutable and has been read.
+     *
+     * @throws io.driftwood.client.WrongTypeException if that cannot be kept
+     */
+    public <T extends Record> Handle<T> createInPlaceOf(Handle<?> old, T value) {
+        return Handle.of(typeOf(value), tx.create(encodeInPlaceOf(tx.await(tx.recall(old.ref())), value)));
+    }
+
+    /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
+    public Draft encodeInPlaceOf(View old, Object value) {
+        Draft merged = rewrites().replacing(old, value);
+        return merged != null ? merged : schema.encode(value);
+    }
+
+    private Rewrites rewrites() {
+        return tx.deferred(null, Rewrites.class, () -> new Rewrites(tx, schema::layoutOf));
+    }
+
     /** A record's class is final, so it is that of its static type unless that is {@code Record} itself. */
     private static <T extends Record> Class<T> typeOf(T value) {
         return (Class<T>) value.getClass();
@@ -111,37 +131,8 @@ public final class TypedTransaction implements Context {
         if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
         // A value with handles takes two writes, and another thread's call must not come between them.
         synchronized (tx) {
-            slot.store(value, new Writes(tx, ref));
-        }
-    }
-
-    private record Writes(Transaction tx, Ref object) implements Slot.Sink {
-        @Override
-        public void setRef(int field, @Nullable Ref value) {
-            tx.setRef(object, field, value);
-        }
-
-        @Override
-        public void setList(int field, Draft list) {
-            tx.setRef(object, field, tx.create(Place.near(object), list));
-        }
-
-        @Override
-        public void setBytesAndList(int bytesField, byte[] bytes, int refField, @Nullable Draft list) {
-            // All that can be refused comes before the first change, since a body may catch that and go on.
-            Ref made = list == null ? null : tx.create(Place.near(object), list);
-            tx.setBytes(object, bytesField, bytes);
-            tx.setRef(object, refField, made);
-        }
-
-        @Override
-        public void setLong(int field, long value) {
-            tx.setLong(object, field, value);
-        }
-
-        @Override
-        public void setBytes(int field, byte[] value) {
-            tx.setBytes(object, field, value);
+            if (slot.isMerged()) rewrites().set(ref, field, value);
+            else slot.store(value, new Rewrites.Writes(tx, ref));
         }
     }
 

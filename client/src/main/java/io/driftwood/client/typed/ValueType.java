@@ -18,6 +18,7 @@ record ValueType(
         String declaration,
         @Nullable Object absent,
         List<Class<?>> leadsTo,
+        Structure structure,
         Flattener flattener,
         UnaryOperator<Object> restorer) {
 
@@ -30,7 +31,17 @@ record ValueType(
     /** For a type that holds no other. */
     static <T> ValueType simple(
             String declaration, Class<T> type, Function<T, Object> flatten, UnaryOperator<Object> restore) {
-        return new ValueType(declaration, null, List.of(), (value, depth) -> flatten.apply(type.cast(value)), restore);
+        return new ValueType(
+                declaration,
+                null,
+                List.of(),
+                Structure.Plain.VALUE,
+                (value, depth) -> flatten.apply(type.cast(value)),
+                restore);
+    }
+
+    ValueType rounding(UnaryOperator<Object> round) {
+        return new ValueType(declaration, absent, leadsTo, new Structure.Rounded(round), flattener, restorer);
     }
 
     @Nullable

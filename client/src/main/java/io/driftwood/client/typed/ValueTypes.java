@@ -98,6 +98,7 @@ final class ValueTypes {
                 "Handle<" + nameOf(target) + ">",
                 null,
                 List.of(target),
+                Structure.Plain.VALUE,
                 (value, depth) -> ((Handle<?>) value).ref(),
                 plain -> Handle.of(target, (Ref) plain));
     }
@@ -111,6 +112,7 @@ final class ValueTypes {
                 "enum " + nameOf(type),
                 null,
                 List.of(type),
+                Structure.Plain.VALUE,
                 (value, depth) -> names.get(type.cast(value)),
                 plain -> named(constants, plain, type));
     }
@@ -143,6 +145,7 @@ final class ValueTypes {
                 "record " + nameOf(type),
                 null,
                 List.of(type),
+                new Structure.Components(type),
                 (value, depth) -> RecordShape.of(type).flatten(value, depth),
                 plain -> RecordShape.of(type).restore((List<?>) plain));
     }
@@ -155,6 +158,7 @@ final class ValueTypes {
                 "sealed " + nameOf(type),
                 null,
                 List.of(type),
+                new Structure.Choice(records),
                 (value, depth) -> Arrays.asList(
                         nameOf(value.getClass()), ofRecord(value.getClass()).flatten(value, depth + 1)),
                 plain -> {
@@ -184,6 +188,7 @@ final class ValueTypes {
                 "Optional<" + content.declaration() + ">",
                 Optional.empty(),
                 content.leadsTo(),
+                content.structure(),
                 (value, depth) -> ((Optional<?>) value)
                         .map(present -> content.flatten(present, depth))
                         .orElse(null),
@@ -196,6 +201,7 @@ final class ValueTypes {
                 name + "<" + element.declaration() + ">",
                 collect.apply(List.of()),
                 element.leadsTo(),
+                Structure.elements(element.structure()),
                 (value, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     for (Object each : (Collection<?>) value) plain.add(element.flatten(each, depth + 1));
@@ -215,6 +221,7 @@ final class ValueTypes {
                 Collections.emptyMap(),
                 Stream.concat(keys.leadsTo().stream(), values.leadsTo().stream())
                         .toList(),
+                Structure.entries(keys.structure(), values.structure()),
                 (map, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     ((Map<?, ?>) map).forEach((key, value) -> {

@@ -164,13 +164,26 @@ public final class ShadowShards implements AutoCloseable {
         return ObjectLayout.longs(header) == 0 ? 0 : Bytes.i64(image, ObjectLayout.longOffset(header, 0));
     }
 
+    /** The shard that it is on, wherever it has moved to. */
+    public int shardOf(long ref) {
+        return Refs.shard(locate(ref));
+    }
+
+    private long locate(long ref) {
+        boolean hasMoved = ObjectLayout.type(Bytes.i64(imageAt(ref), 0)) == ObjectLayout.FORWARDER;
+        return hasMoved ? locate(edges(ref)[0]) : ref;
+    }
+
     private byte[] image(long ref) {
+        return imageAt(locate(ref));
+    }
+
+    private byte[] imageAt(long ref) {
         Shard shard = shard(Refs.shard(ref));
         if (shard == null || !shard.contains(ref)) return new byte[Long.BYTES];
         Writer out = new Writer();
         shard.copyImage(ref, out);
-        boolean hasMoved = ObjectLayout.type(Bytes.i64(out.array(), 0)) == ObjectLayout.FORWARDER;
-        return hasMoved ? image(edges(ref)[0]) : out.array();
+        return out.array();
     }
 
     /** Whether no shard holds a lock, or has anything to deliver. */

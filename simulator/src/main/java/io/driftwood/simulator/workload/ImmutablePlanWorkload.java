@@ -131,8 +131,7 @@ final class ImmutablePlanWorkload {
         if (legs.isEmpty()) return;
         Ref leg = program.random.pick(legs).ref();
         if (program.random.chance(20))
-            program.start(
-                    new WorkloadCall<>("migrate a leg", scope -> scope.async().migrate(leg, program.somewhere()), leg));
+            program.start(new WorkloadCall<>("migrate a leg", scope -> program.migrate(scope, leg), leg));
         else readOn(program, leg);
     }
 

@@ -197,8 +197,7 @@ final class LedgerWorkload {
         }
 
         private void migrate(Ref cell) {
-            program.start(new WorkloadCall<>(
-                    "migrate a cell", scope -> scope.async().migrate(cell, program.somewhere()), cell));
+            program.start(new WorkloadCall<>("migrate a cell", scope -> program.migrate(scope, cell), cell));
         }
 
         private void plainCall(int cell, boolean writes) {

@@ -59,8 +59,7 @@ final class RegisterWorkload {
         Ref ref = find(program, register);
         if (ref == null) return;
         if (program.random.chance(migratePercent)) {
-            program.start(new WorkloadCall<>(
-                    "migrate a register", scope -> scope.async().migrate(ref, program.somewhere()), ref));
+            program.start(new WorkloadCall<>("migrate a register", scope -> program.migrate(scope, ref), ref));
         } else {
             call(
                     program,

@@ -80,7 +80,7 @@ final class RelinkingWorkload {
                 plant(program, book, page, null);
             }
             case 3 -> plant(program, book, page, program.any());
-            case 4 -> call(program, scope -> scope.async().migrate(top, program.somewhere()), top);
+            case 4 -> call(program, scope -> program.migrate(scope, top), top);
             case 5 -> call(program, scope -> scope.async().setRef(book, otherPage, top), book, top);
             case 6 -> call(program, scope -> scope.async().setRef(book, page, below), book, below);
             default -> replanInATransaction(program, book, page, below);

@@ -107,8 +107,7 @@ final class ShellGameWorkload {
             }
             case REDEEM -> redeem(program);
             case MIGRATE ->
-                program.start(new WorkloadCall<>(
-                        "migrate", scope -> scope.async().migrate(target, program.somewhere()), target));
+                program.start(new WorkloadCall<>("migrate", scope -> program.migrate(scope, target), target));
             case GROW -> {
                 byte[] filler = new byte[program.random.oneOf(0, 10, 100, 700)];
                 program.start(

@@ -261,8 +261,24 @@ public final class SimulatedProgram {
 
     /** Some shard that this program has heard of, or anywhere. */
     Place somewhere() {
+        return placeOn(someShard());
+    }
+
+    private int someShard() {
         List<Integer> shards = random.pick(heap().nodes()).shards();
-        return shards.isEmpty() ? Place.anywhere() : Place.onShard(random.pick(shards));
+        return shards.isEmpty() ? 0 : random.pick(shards);
+    }
+
+    private static Place placeOn(int shard) {
+        return shard == 0 ? Place.anywhere() : Place.onShard(shard);
+    }
+
+    /** Moves an object {@link #somewhere}, and checks what the call says of that. */
+    CompletableFuture<Void> migrate(Scope scope, Ref object) {
+        int shard = someShard();
+        CompletableFuture<Void> move = scope.async().migrate(object, placeOn(shard));
+        if (shard != 0) context.moves.follow(object.id(), shard, move, () -> ended || hasExpired());
+        return move;
     }
 
     void forEachHeld(ObjLongConsumer<Object> holder) {

@@ -78,6 +78,7 @@ public final class Workload implements ExternalRoots {
         this.shellGame = new ShellGameWorkload(context, channels, tickets);
         this.plans = new ImmutablePlanWorkload(world, fixtures);
         net.tapArrivals(this::burstAtReports);
+        net.tapArrivals(_ -> context.moves.look());
         world.after(0, this::replaceTheEnded);
     }
 

@@ -1,5 +1,6 @@
 package io.driftwood.simulator.workload;
 
+import io.driftwood.simulator.check.MoveCheck;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.world.World;
@@ -13,6 +14,7 @@ final class WorkloadContext {
     final Cluster cluster;
     final ShadowShards shadows;
     final WorkloadMix mix;
+    final MoveCheck moves;
 
     /** Is told of each reference that arrives in a reply. */
     LongConsumer receiving = _ -> {};
@@ -29,6 +31,7 @@ final class WorkloadContext {
         this.cluster = cluster;
         this.shadows = shadows;
         this.mix = mix;
+        this.moves = new MoveCheck(world, shadows);
     }
 
     void callTook(long ns) {

@@ -161,7 +161,7 @@ final class HostileProgram implements Actor {
             case RESERVE -> "h";
             case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK -> "ro";
             case GET_ENTRY -> "rsp";
-            case EXPECT_ENTRY -> "rsr";
+            case EXPECT_ENTRY, EXPECT_ENTRY_FITS -> "rsr";
             case SET_ENTRY, SWAP_ENTRY -> "rszr";
             case GROW -> "riii";
             case SET_BYTES, SWAP_BYTES -> "ris";
@@ -175,6 +175,7 @@ final class HostileProgram implements Actor {
             case ISSUE_TICKET -> "rnn";
             case REDEEM_TICKET, ABORT -> "n";
             case MIGRATE -> "mh";
+            case GET_MOVE -> "r";
             case EXPECT_ROOT -> "sr";
             case PREPARE -> "nhh1rz";
             case COMMIT -> "nh";

@@ -294,7 +294,7 @@ public final class Dispatcher implements OutcomeHandler {
     private void follow(long home, long from, long gone, long deadlineNs, Caller<Long> caller) {
         ObjectProbe probe = new ObjectProbe(home, from) {
             @Override
-            void found(Presence presence, long next) {
+            void found(Presence presence, long next, Reader rest) {
                 if (presence == Presence.HERE || presence == Presence.MOVING) {
                     caller.done(at);
                 } else if (presence == Presence.GONE && (at == home || at == gone)) {

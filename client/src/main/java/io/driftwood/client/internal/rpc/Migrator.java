@@ -8,22 +8,21 @@ import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Starts a move, which its source then drives by itself (T4), and watches the source until it is over. */
+/** Starts a move, which its source then drives by itself (T4), and asks the source how it has ended. */
 public final class Migrator {
     private static final long MAX_POLL_NS = 50 * MS;
 
     /** Looks at a move overlap, or on a slow network its end would be noticed up to a round trip late. */
     private static final int LOOKS_AT_ONCE = 3;
 
-    private static final long MIN_CALL_OFF_NS = 2500 * MS;
     private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
     private static final CallFailure OVER = CallFailure.refused("the move is over");
 
@@ -66,6 +65,10 @@ public final class Migrator {
         private final long home;
         private final Caller<Void> caller;
         private int destination;
+
+        /** What its source calls it. */
+        private long number;
+
         private final Set<ObjectProbe> looks = new LinkedHashSet<>();
         private long lookedNs;
         private long gapNs = MS;
@@ -88,7 +91,8 @@ public final class Migrator {
         @Override
         protected void onReply(Reader in) {
             long source = aim(0);
-            if (Refs.shard(source) == destination) {
+            number = in.i64();
+            if (number == 0) {
                 caller.done(null);
                 return;
             }
@@ -100,11 +104,19 @@ public final class Migrator {
             while (!looks.isEmpty() && looks.size() < LOOKS_AT_ONCE);
         }
 
-        /** The source does not say why, but it waits longer than this for a destination that is silent. */
-        private CallFailure whyItStayed() {
-            return loop.now() - startNs < MIN_CALL_OFF_NS
-                    ? dispatcher.heapFull(destination, " had no room")
-                    : CallFailure.refused("the move is off: shard " + destination + " did not answer, or had no room");
+        private void end(MoveOutcome outcome) {
+            switch (outcome) {
+                case MADE -> caller.done(null);
+                case NO_ROOM -> caller.failed(dispatcher.heapFull(destination, " had no room"));
+                case CALLED_OFF ->
+                    caller.failed(CallFailure.refused("the move is off: shard " + destination + " did not answer"));
+                case FORGOTTEN ->
+                    caller.failed(new CallFailure(
+                            CallFailure.Kind.BROKEN,
+                            "the move to shard " + destination + " ended too long ago for its source to say how",
+                            true));
+                case UNDER_WAY -> throw new AssertionError();
+            }
         }
 
         private void watch(long source) {
@@ -114,19 +126,16 @@ public final class Migrator {
             gapNs = Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS));
             ObjectProbe probe = new ObjectProbe(home, source) {
                 @Override
-                void found(Presence presence, long next) {
+                void found(Presence presence, long next, Reader rest) {
+                    MoveOutcome outcome = MoveOutcome.read(rest);
                     if (!looks.remove(this)) return;
-                    if (presence == Presence.MOVING) {
+                    if (outcome == MoveOutcome.UNDER_WAY) {
                         watch(source);
                         return;
                     }
                     stopWatching();
                     if (presence == Presence.FORWARDED) forwarding.put(home, next);
-                    // T4: only a home's forwarder is ever changed. Any other leads to where the object went from there.
-                    boolean isRivals =
-                            presence == Presence.FORWARDED && source != home && Refs.shard(next) != destination;
-                    if (presence == Presence.HERE || isRivals) caller.failed(whyItStayed());
-                    else caller.done(null);
+                    end(outcome);
                 }
 
                 @Override
@@ -142,6 +151,8 @@ public final class Migrator {
                     }
                 }
             };
+            probe.op(Op.GET_MOVE);
+            probe.ops.i64(number);
             looks.add(probe);
             dispatcher.submit(probe, loop.now() + FOR_EVER_NS, delayNs);
         }

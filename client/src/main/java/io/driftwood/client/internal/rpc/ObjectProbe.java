@@ -21,10 +21,11 @@ abstract class ObjectProbe extends Request {
         aim(0, at);
     }
 
-    abstract void found(Presence presence, long next);
+    /** @param rest the results of any operations that were added to it */
+    abstract void found(Presence presence, long next, Reader rest);
 
     @Override
     protected final void onReply(Reader in) {
-        found(Presence.read(in), in.i64());
+        found(Presence.read(in), in.i64(), in);
     }
 }

@@ -1,0 +1,170 @@
+package io.driftwood.client.typed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.driftwood.client.Deferred;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's writes over what a newer program may have stored. They keep whatever this program's records have no place for.
+ *
+ * <ol>
+ *   <li>An object that takes another's place gets the other's fields beyond those that its record has.
+ *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
+ *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
+ *       object, the field is written as it is given, and again, merged, when the body has returned.
+ * </ol>
+ */
+final class Rewrites implements Deferred {
+    private final Transaction tx;
+    private final Function<View, @Nullable RecordLayout> layouts;
+
+    /** The writes that wait for their old values. Guarded by the transaction, as its own writes are. */
+    private final Map<Target, Waiting> waiting = new LinkedHashMap<>();
+
+    private record Target(Ref object, Slot slot) {}
+
+    /** @param stored null if it has nothing to keep */
+    private record Waiting(
+            CompletableFuture<@Nullable Object> stored,
+            @Nullable Object written) {}
+
+    /** @param layouts gives an object's, or null if this program has none for its type */
+    Rewrites(Transaction tx, Function<View, @Nullable RecordLayout> layouts) {
+        this.tx = tx;
+        this.layouts = layouts;
+    }
+
+    /** The caller holds the transaction's monitor. */
+    void set(Ref object, Field<?, ?> field, @Nullable Object value) {
+        Slot slot = field.slot;
+        Object written = slot.flatten(value);
+        Waiting earlier = object.isPending() ? null : waiting.get(new Target(object, slot));
+        CompletableFuture<@Nullable Object> stored = earlier != null ? earlier.stored : storedIn(object, field);
+        if (stored.isDone() && !stored.isCompletedExceptionally()) {
+            slot.storePlain(slot.merge(stored.join(), written), new Writes(tx, object));
+            if (earlier != null) waiting.remove(new Target(object, slot));
+        } else {
+            slot.storePlain(written, new Writes(tx, object));
+            waiting.put(new Target(tx.keep(object), slot), new Waiting(stored, written));
+        }
+    }
+
+    private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {
+        // The commit fails if the object is of another type.
+        return tx.recall(object)
+                .<@Nullable Object>thenCompose(view ->
+                        layouts.apply(view) == field.layout ? storedIn(view, field.slot) : completedFuture(null));
+    }
+
+    /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
+    private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot) {
+        if (!slot.hasMoreIn(object)) return completedFuture(null);
+        Ref list = slot.listIn(object);
+        if (list == null) return completedFuture(slot.plainIn(object, index -> index));
+        return tx.readAsync(list, Lists.ALONE)
+                .thenApply(handles -> slot.plainIn(object, index -> Lists.element(handles, index)));
+    }
+
+    @Override
+    public CompletableFuture<?> flush() {
+        List<CompletableFuture<?>> merges = new ArrayList<>();
+        synchronized (tx) {
+            for (Target target : List.copyOf(waiting.keySet())) merges.add(mergeSoon(target));
+        }
+        return CompletableFuture.allOf(merges.toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<?> mergeSoon(Target target) {
+        Waiting first = waiting.get(target);
+        if (first == null) return completedFuture(target);
+        return first.stored.thenAccept(stored -> {
+            synchronized (tx) {
+                Waiting latest = waiting.get(target);
+                if (latest != null && stored != null)
+                    target.slot.storePlain(target.slot.merge(stored, latest.written), new Writes(tx, target.object));
+                // Only now, so that a refusal which the body catches is met again at its end.
+                waiting.remove(target);
+            }
+        });
+    }
+
+    /** The fields of an object that is to take another's place, or null if there is nothing to keep. Only otherwise does it block. */
+    @Nullable
+    Draft replacing(View read, Object value) {
+        View old = isWaitingFor(read.ref()) ? afterMerges(read.ref()) : read;
+        RecordLayout layout = RecordLayout.of(value.getClass());
+        RecordLayout oldLayout = layouts.apply(old);
+        boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
+        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old))) return null;
+        if (oldLayout != layout)
+            throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
+                    + ", which has more than this program knows of");
+
+        Draft draft = layout.draftOver(old, value);
+        for (Slot slot : layout.mergedSlots) {
+            Object stored = await(storedIn(old, slot));
+            if (stored == null) continue;
+            Object merged = slot.merge(stored, slot.flatten(slot.member().valueIn(value)));
+            slot.storePlain(merged, new RecordLayout.DraftSink(draft));
+        }
+        return draft;
+    }
+
+    private boolean isWaitingFor(Ref object) {
+        synchronized (tx) {
+            return waiting.keySet().stream().anyMatch(target -> target.object.equals(object));
+        }
+    }
+
+    private View afterMerges(Ref object) {
+        await(flush());
+        return await(tx.recall(object));
+    }
+
+    private <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        return future.isDone() && !future.isCompletedExceptionally() ? future.join() : tx.await(future);
+    }
+
+    /** A record's fields, as writes of a transaction. */
+    record Writes(Transaction tx, Ref object) implements Slot.Sink {
+        @Override
+        public void setRef(int field, @Nullable Ref value) {
+            tx.setRef(object, field, value);
+        }
+
+        @Override
+        public void setList(int field, Draft list) {
+            tx.setRef(object, field, tx.create(Place.near(object), list));
+        }
+
+        @Override
+        public void setBytesAndList(int bytesField, byte[] bytes, int refField, @Nullable Draft list) {
+            // All that can be refused comes before the first change, since a body may catch that and go on.
+            Ref made = list == null ? null : tx.create(Place.near(object), list);
+            tx.setBytes(object, bytesField, bytes);
+            tx.setRef(object, refField, made);
+        }
+
+        @Override
+        public void setLong(int field, long value) {
+            tx.setLong(object, field, value);
+        }
+
+        @Override
+        public void setBytes(int field, byte[] value) {
+            tx.setBytes(object, field, value);
+        }
+    }
+}
