@@ -58,6 +58,7 @@ public final class ObjectText {
         }
     }
 
+    /** @throws BadArgumentException if it is lost */
     static boolean exists(Operator operator, ClusterStatus status, long ref) {
         try {
             imageNow(operator, status, ref);
@@ -68,6 +69,10 @@ public final class ObjectText {
             if (says(refusal, AdminCommand.NO_SUCH_OBJECT)) return false;
             throw refusal;
         }
+    }
+
+    static boolean isLost(BadArgumentException refusal) {
+        return says(refusal, AdminCommand.LOST_OBJECT);
     }
 
     private static boolean isUndecided(BadArgumentException refusal) {

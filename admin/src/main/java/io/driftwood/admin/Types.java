@@ -43,10 +43,17 @@ public final class Types {
                 .orElse("reference " + field);
     }
 
+    /** Null for any other type. */
+    static @Nullable String partOfCollection(int type) {
+        return type >= FIRST_RESERVED && type < FIRST_RESERVED + COLLECTIONS.size()
+                ? COLLECTIONS.get(type - FIRST_RESERVED)
+                : null;
+    }
+
     private @Nullable Declaration declaration(int type) {
         if (type < FIRST_RESERVED) return null;
-        if (type < FIRST_RESERVED + COLLECTIONS.size())
-            return new Declaration(COLLECTIONS.get(type - FIRST_RESERVED), List.of());
+        String part = partOfCollection(type);
+        if (part != null) return new Declaration(part, List.of());
         if (declared == null) declared = fetch();
         return declared.get(type);
     }

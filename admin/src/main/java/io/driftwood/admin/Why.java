@@ -57,6 +57,9 @@ public final class Why {
     private @Nullable Referrer best;
     private boolean sawAll = true;
 
+    /** What is said first if the object is lost, or nothing. */
+    private String lost = "";
+
     /** For one search. */
     public Why(Operator operator, ClusterStatus status, Types types) {
         this.types = types;
@@ -65,7 +68,17 @@ public final class Why {
     }
 
     public String explain(long ref) {
-        if (!ObjectText.exists(operator, status, ref)) return freed(ref);
+        try {
+            if (!ObjectText.exists(operator, status, ref)) return freed(ref);
+        } catch (BadArgumentException refusal) {
+            if (!ObjectText.isLost(refusal)) throw refusal;
+            lost = Refs.format(ref) + ": " + AdminCommand.LOST_OBJECT + "\n";
+        }
+        return lost + search(ref);
+    }
+
+    /** For a lost object it finds what still leads to the reference, which is what a program would come upon. */
+    private String search(long ref) {
         frontier.add(ref);
         for (int step = 0; step < MAX_STEPS && !isExhausted() && !isNamed(best); step++) step(ref);
         boolean complete = sawAll && isExhausted();
@@ -77,6 +90,10 @@ public final class Why {
                             ? "\nThe search found no named root, but can miss one whose path is changing. Ask again to be surer."
                             : "\nA named root may lead to it too: the search gave up after " + others + ".");
         }
+        if (!lost.isEmpty())
+            return complete
+                    ? "The search found no root that leads to it."
+                    : "The search for a root that leads to it gave up.";
         if (!ObjectText.exists(operator, status, ref)) return freed(ref);
         if (!complete)
             return "The search gave up before it found a root for " + Refs.format(ref) + ", after " + others + ".";
@@ -138,7 +155,8 @@ public final class Why {
     }
 
     private String path(Referrer root, long end) {
-        StringBuilder text = new StringBuilder(Refs.format(end) + " is alive because of " + describe(root) + ":\n");
+        StringBuilder text = new StringBuilder(Refs.format(end)
+                + (lost.isEmpty() ? " is alive because of " : " is still reached from ") + describe(root) + ":\n");
         long at = root.target();
         long map = Refs.NULL;
         for (Referrer edge = onward.get(at); edge != null; edge = onward.get(at)) {

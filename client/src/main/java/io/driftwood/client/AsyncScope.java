@@ -239,6 +239,7 @@ public final class AsyncScope {
     public CompletableFuture<Boolean> exists(long id) {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
+        if (engine.topology().map.isOfLostShard(id)) return CompletableFuture.completedFuture(false);
         ClientCall call = call().begin(Op.LOCATE);
         call.where(new Where(Where.Kind.HOME, id));
         call.ops.i64(id);

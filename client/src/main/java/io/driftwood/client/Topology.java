@@ -10,6 +10,7 @@ import java.util.Map;
 
 /** One version of the cluster's map, in the form that callers ask about. Any thread may read it. */
 final class Topology {
+    final ClusterMap map;
     final long cluster;
     final int rootShard;
     final int rootEpoch;
@@ -23,6 +24,7 @@ final class Topology {
     private final BitSet full = new BitSet();
 
     Topology(ClusterMap map) {
+        this.map = map;
         cluster = map.cluster();
         rootShard = map.rootShard();
         ClusterMap.ShardEntry roots = map.shard(rootShard);

@@ -60,9 +60,10 @@ final class FirstMap {
         List<Integer> nodes = new ArrayList<>();
         ShardCopy best = copies.isEmpty() ? null : ShardCopy.best(copies);
         if (best != null) nodes.add(best.node());
+        // An absent node is given no member, since a recovery waits for every node of the placement (R4).
         for (int node : placed) if (present.containsKey(node) && !nodes.contains(node)) nodes.add(node);
         while (nodes.size() < MIN_FOUNDERS) nodes.add(another(nodes));
-        for (int node : placed) if (!nodes.contains(node)) nodes.add(node);
+
         ShardCopy source = best != null ? best : new ShardCopy(id, nodes.getFirst(), LogPosition.START);
         if (best == null && id != Refs.DIRECTORY) emptied.add(id);
         sources.add(source);
@@ -72,11 +73,9 @@ final class FirstMap {
                 .mapToInt(node -> node)
                 .toArray();
         long limitBytes = before == null ? 0 : before.limitBytes();
-        groups.put(id, entry(id, inFormerOrder, limitBytes, source.end().epoch()));
-    }
-
-    static ShardEntry entry(int id, int[] nodes, long limitBytes, int epoch) {
-        return new ShardEntry(id, nodes, true, limitBytes, epoch, new long[0]);
+        groups.put(
+                id,
+                new ShardEntry(id, inFormerOrder, true, limitBytes, source.end().epoch(), new long[0]));
     }
 
     /** A node on another host than these, if there is one, that has been given the fewest members. */

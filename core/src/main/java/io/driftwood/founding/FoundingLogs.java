@@ -55,7 +55,7 @@ public final class FoundingLogs {
         ShardEntry entry = group == Refs.DIRECTORY
                 ? plan.map().directoryGroup()
                 : plan.map().shard(group);
-        List<Identity> voters = IntStream.of(entry == null ? new int[0] : plan.founders(entry))
+        List<Identity> voters = IntStream.of(entry == null ? new int[0] : entry.nodes())
                 .mapToObj(id -> new Identity(id, incarnation))
                 .toList();
         var log = new RaftLog(group, storage, new EntryCache(1));

@@ -4,7 +4,6 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * All that the nodes need to found a cluster. Every node is given the same one.
  *
  * @param identity the new secret, and the first map, which has the new id
- * @param absent the listed nodes that are not given the plan in time, in order. The founding waits for every other
+ * @param absent the listed nodes that are not given the plan in time, in order. They have no members at first. The founding waits for every other
  * @param sources for each group, the directory too, the copy that it goes on from. That of a group which starts empty has no entries
  */
 public record FoundingPlan(
@@ -105,20 +104,9 @@ public record FoundingPlan(
         ClusterMap map = map();
         List<NodeEntry> present =
                 map.nodes().stream().filter(node -> !isAbsent(node.id())).toList();
-        ClusterMap without = map.withNodes(present, map.highestNode())
-                .withDirectory(withoutAbsent(map.directoryGroup()))
-                .withShards(map.shards().stream().map(this::withoutAbsent).toList(), map.highestShard());
+        ClusterMap without = map.withNodes(present, map.highestNode());
         return new FoundingPlan(
                 name, new ClusterIdentity(identity.secret(), without), new int[0], sources, otherCopies);
-    }
-
-    private ShardEntry withoutAbsent(ShardEntry group) {
-        return FirstMap.entry(group.id(), founders(group), group.limitBytes(), group.epoch());
-    }
-
-    /** The nodes that are a group's first voters. */
-    int[] founders(ShardEntry group) {
-        return IntStream.of(group.nodes()).filter(node -> !isAbsent(node)).toArray();
     }
 
     /** Switches a node: once this is durable, it founds the new cluster when it next starts, and never again runs the former. */

@@ -9,6 +9,7 @@ import io.driftwood.wire.Findings.Doubt;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
 import io.driftwood.wire.message.StepDoneMessage;
@@ -104,8 +105,7 @@ final class FoundingSteps {
         for (Outbox.Queue queue : state.outbox.queues()) {
             // The participant may have lost its prepare, and then the commit will find nothing to keep.
             if (!mayHaveLostWrites(queue.destination)) continue;
-            for (int left = state.outbox.commitsIn(queue); left > 0; left--)
-                doubts.add(new Doubt(shard, queue.destination, Refs.NULL));
+            Outbox.forEach(DeliveryKind.COMMIT, queue, _ -> doubts.add(new Doubt(shard, queue.destination, Refs.NULL)));
         }
         return doubts;
     }

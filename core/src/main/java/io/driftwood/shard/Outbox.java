@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -212,11 +213,12 @@ final class Outbox {
         }
     }
 
-    int commitsIn(Queue queue) {
-        int commits = 0;
-        for (queue.from(queue.start, in); in.hasMore(); DeliveryKind.skip(in))
-            if (in.array()[in.position()] == DeliveryKind.COMMIT.code()) commits++;
-        return commits;
+    /** Gives each delivery of one kind, from just after its kind. */
+    static void forEach(DeliveryKind kind, Queue queue, Consumer<Reader> delivery) {
+        for (Reader all = queue.from(queue.start, new Reader()); all.hasMore(); DeliveryKind.skip(all)) {
+            Reader one = new Reader().wrap(all.array(), all.position(), all.remaining());
+            if (DeliveryKind.read(one) == kind) delivery.accept(one);
+        }
     }
 
     void forEachPin(LongConsumer pin) {

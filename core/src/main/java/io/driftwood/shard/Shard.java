@@ -19,6 +19,7 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
@@ -362,6 +363,32 @@ public final class Shard implements StateMachine {
 
     public int preparedTransactions() {
         return state.locks.prepared().size();
+    }
+
+    public boolean hasUndecidedWrites(long ref) {
+        return state.locks.writerOf(ref) != null;
+    }
+
+    public int unfinishedMoves() {
+        return state.outgoing.all().size();
+    }
+
+    public boolean hasTransitPins() {
+        LongArrayList pins = new LongArrayList();
+        state.forEachTransitPin(pins::addLong);
+        return !pins.isEmpty();
+    }
+
+    public boolean hasEnteredFoundingOf(long cluster) {
+        return state.founding.stepIn(cluster) > 0;
+    }
+
+    /** The blanks whose images are in the outbox. */
+    public long[] undeliveredObjects() {
+        LongArrayList blanks = new LongArrayList();
+        for (Outbox.Queue queue : state.outbox.queues())
+            Outbox.forEach(DeliveryKind.OBJECT, queue, body -> blanks.addLong(body.i64()));
+        return blanks.toLongArray();
     }
 
     public int undeliveredBytes() {

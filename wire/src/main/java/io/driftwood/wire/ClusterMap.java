@@ -140,6 +140,14 @@ public record ClusterMap(
                 cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next, ancestry);
     }
 
+    /** Whether the reference names a shard that a founding lost so wholly that no map lists it. */
+    public boolean isOfLostShard(long ref) {
+        if (ref == Refs.NULL || Refs.isName(ref) || !ancestry.isFromBeforeALoss(ref)) return false;
+        // Every map of a cluster lists all the shards that it was founded on, so even an old one can tell.
+        ShardEntry entry = shard(Refs.shard(ref));
+        return entry == null || !entry.open();
+    }
+
     public ClusterMap withAncestry(Ancestry next) {
         return new ClusterMap(
                 cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost, next);

@@ -7,6 +7,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ public final class DirectoryMember implements StateMachine {
     /** Who has joined and who has expired, as this member has applied it. */
     public ExpiredPrograms programs() {
         return state.programs.fence();
+    }
+
+    public FoundingProgress founding() {
+        return state.founding();
     }
 
     public CycleCounts cycles() {

@@ -100,12 +100,8 @@ public final class ShardSelector {
         return isOpen.get(shard);
     }
 
-    /** Every map of a cluster lists all the shards that it was founded on, so even an old one can tell. */
     public boolean isOfLostShard(long ref) {
-        return ref != Refs.NULL
-                && !Refs.isName(ref)
-                && !isOpen(Refs.shard(ref))
-                && maps.routes().map().ancestry().isFromBeforeALoss(ref);
+        return !isOpen(Refs.shard(ref)) && maps.routes().map().isOfLostShard(ref);
     }
 
     /** What to tell a caller whose reference names no object. */
