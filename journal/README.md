@@ -58,6 +58,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Forced maps](forced-maps.md) | Begin on a survivor's disk, delete nothing that the map may lack, and hold cycles meanwhile | Forcing the directory had nodes delete intact shards |
 | [Status](status.md) | Say only what was reported, or who has not heard from whom | One cut link had it advise `recover` for a serving shard |
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |
+| [A node in a container](containers.md) | By default, objects get what is left when all else is at its limit | With three quarters of 1 GiB, a full node took 1,132 MiB; now 876 at worst |
 | [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
 | [The tail at 100 nodes](tail.md) | A busy program confirms its own reads, and routing's constants stay | The tail is the hosts' quota of processor time, and the slowest machines |

@@ -14,6 +14,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [get-misreads-keys](get-misreads-keys.md) | `get` showed another key's value | fixed |
 | [spring-environment](spring-environment.md) | an operator's `DRIFTWOOD_SEEDS` sent a Spring application to another cluster | fixed |
 | [unsynced-files](unsynced-files.md) | a power cut could empty new credentials, or let a local cluster be founded again | fixed |
+| [ready-too-soon](ready-too-soon.md) | `/ready` opened while shards were a voter short, so a rolling restart took them down | fixed |
+| [status-misstatements](status-misstatements.md) | `status` named a link from a node to itself, and counted the whole heap as growth | fixed |
 | [client-14](client-14.md) | a write landed after its program had been told that it expired | fixed |
 | [shards-1](shards-1.md) | an expired program's write landed after its successor had read that it did not | fixed |
 | [client-4](client-4.md) | an interrupted receive took a message, which was lost at close | fixed |

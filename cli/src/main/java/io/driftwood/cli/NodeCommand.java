@@ -6,10 +6,12 @@ import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.server.Endpoints;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.server.jvm.MaxHeapSize;
+import io.driftwood.server.jvm.MemoryPlan;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressLists;
@@ -85,8 +87,14 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
-            description = "Such as 6g. Default: three quarters of the machine's.")
+            description = "For its objects, such as 6g. Default: what --process-memory safely holds, up to 3/4 of it.")
     private @Nullable String memory;
+
+    @Option(
+            names = "--process-memory",
+            paramLabel = "SIZE",
+            description = "For the whole process. Default: the container's limit, or the machine's memory.")
+    private @Nullable String processMemory;
 
     @Option(
             names = "--disk",
@@ -169,13 +177,17 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         if (printsMaxHeap) {
-            System.out.println(MaxHeapSize.option(withConfig(_ -> {}).settings().maxJavaHeapBytes()));
+            System.out.println(
+                    MaxHeapSize.option(withConfig(_ -> {}).memoryPlan().javaHeapBytes()));
             return;
         }
-        NodeCommand merged = withConfig(LoggerFactory.getLogger(Server.class)::warn);
-        ServerSettings settings = merged.settings();
-        JvmTuning.begin(settings.maxJavaHeapBytes(), merged.loopCore);
-        Server server = Server.start(settings);
+        withConfig(LoggerFactory.getLogger(Server.class)::warn);
+        // First, since to load the credentials and read the disk takes time.
+        Endpoints endpoints = http == null ? null : new Endpoints(http);
+        ServerSettings settings = settings();
+        MemoryPlan plan = memoryPlan();
+        JvmTuning.begin(plan.javaHeapBytes(), loopCore);
+        Server server = Server.startAlone(settings, plan, endpoints);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             after(MAX_STOP, NodeCommand::dieOfSlowStop);
@@ -267,6 +279,13 @@ final class NodeCommand implements Runnable {
         return StorageSettings.DEFAULT.withDiskBytes(bytes);
     }
 
+    MemoryPlan memoryPlan() {
+        long processBytes = processMemory == null ? ClusterPlan.machineBytes() : Units.parseBytes(processMemory);
+        return memory == null
+                ? MemoryPlan.byDefault(processBytes, shardsPerNode)
+                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes, shardsPerNode);
+    }
+
     ServerSettings settings() {
         if (data == null) throw new CommandException("a node needs --data, a directory of its own");
         DataDirectory.checkNoneIsLeftBeside(data);
@@ -281,7 +300,7 @@ final class NodeCommand implements Runnable {
                         Objects.requireNonNullElse(advertise, listen).toString(),
                         host == null ? machineName() : host.strip(),
                         addresses.stream().map(Address::toString).toList(),
-                        memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
+                        memoryPlan().objectBytes())
                 .withElectionNs(election.toNanos())
                 .with(storage())
                 .with(DirectorySettings.DEFAULT
@@ -291,12 +310,7 @@ final class NodeCommand implements Runnable {
                         .withGraceNs(grace.toNanos())
                         .withLease(leaseRange()));
         return new ServerSettings(
-                listen,
-                data,
-                credentials == null ? Credentials.NONE : Credentials.ofNode(credentials),
-                insecure,
-                http,
-                node);
+                listen, data, credentials == null ? Credentials.NONE : Credentials.ofNode(credentials), insecure, node);
     }
 
     private static String machineName() {

@@ -71,13 +71,16 @@ final class OperatorCommands {
 
     static ClusterStatus await(Operator operator, Duration patience, Predicate<ClusterStatus> done)
             throws InterruptedException {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        long beganNs = System.nanoTime();
+        var progress = new WaitReporter(System.err);
         while (true) {
             ClusterStatus status = operator.status();
             if (status.coordinator() != 0 && done.test(status)) return status;
-            if (System.nanoTime() - deadlineNs > 0)
+            long waitedMs = (System.nanoTime() - beganNs) / 1_000_000;
+            if (waitedMs > patience.toMillis())
                 throw new CommandException("it has not finished after " + Units.time(patience.toMillis())
                         + ", and goes on.\n" + StatusText.summary(status).strip());
+            progress.waited(waitedMs, status);
             Thread.sleep(250);
         }
     }

@@ -255,6 +255,19 @@ public final class NodeLiveness implements NodeObservations {
         return voters.size() == group.nodes().length && voters.stream().allMatch(group::isOn);
     }
 
+    /** Whether it has three voters or more by its leader's account, and each is up and votes by its own. */
+    public boolean hasAllVotersUp(ShardEntry group) {
+        MemberReport leader = leader(group);
+        if (leader == null) return false;
+        List<Integer> voters = leader.status().voters();
+        long voting = members(group.id()).stream()
+                .filter(member -> voters.contains(member.node()) && stateOf(member.node()) == Liveness.UP)
+                .map(member -> member.status().role())
+                .filter(role -> role == Role.LEADER || role == Role.FOLLOWER)
+                .count();
+        return voting == voters.size() && voting >= DirectorySettings.REPLICATION_FACTOR;
+    }
+
     /** Whether no group needs the node, and it keeps no copy that a forced recovery left out. */
     public boolean holdsNothing(int node, ClusterMap map) {
         return !isNeeded(node, map) && map.lost().leftOut().stream().noneMatch(copy -> copy.node() == node);

@@ -13,6 +13,8 @@ import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.node.MembershipMessage.Unformed;
+import io.driftwood.node.MembershipMessage.VotersReply;
+import io.driftwood.node.MembershipMessage.VotersRequest;
 import io.driftwood.node.MembershipMessage.Welcome;
 import io.driftwood.node.MembershipMessage.WrongCluster;
 import io.driftwood.platform.Link;
@@ -43,6 +45,7 @@ final class ClusterMembership {
     private static final long WARN_AFTER_NS = 10_000_000_000L;
 
     final HeartbeatSender heartbeats;
+    final ReadinessGate readiness;
     final LeaderlessAdmin leaderlessAdmin;
     private final ForcedMapAgreement agreement;
     final Founder founder;
@@ -67,6 +70,7 @@ final class ClusterMembership {
         this.observer = observer;
         witness = new CommitWitness(self);
         heartbeats = new HeartbeatSender(self);
+        readiness = new ReadinessGate(self);
         agreement = new ForcedMapAgreement(
                 self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY), this::learn);
         leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement, process -> {
@@ -272,6 +276,12 @@ final class ClusterMembership {
                 onWitnessed(ack.coordinator(), ack.witnessed());
                 onHeartbeatAck(ack.term(), ack.coordinator());
             }
+            case VotersRequest request -> {
+                Coordinator coordinator = coordinator();
+                VotersReply reply = coordinator == null ? null : ReadinessGate.answer(coordinator, request);
+                if (reply != null) from.send(reply.frame());
+            }
+            case VotersReply reply -> readiness.heard(reply);
             case Announcement announcement ->
                 onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());
             case ReportRequest request -> {

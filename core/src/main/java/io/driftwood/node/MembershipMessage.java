@@ -75,6 +75,25 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /** To the coordinator, from a node whose {@link ReadinessGate} is still shut. */
+    record VotersRequest(int node, long incarnation) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.VOTERS_REQUEST).i32(node).i64(incarnation);
+        }
+    }
+
+    /**
+     * @param incarnation as in the request
+     * @param shortGroups the first few of those that lack a voter
+     */
+    record VotersReply(long incarnation, int[] shortGroups) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.VOTERS_REPLY).i64(incarnation).ints(shortGroups);
+        }
+    }
+
     /** A new map or a new coordinator, passed down a tree. */
     record Announcement(long term, int coordinator, ClusterIdentity identity) implements MembershipMessage {
         @Override
@@ -139,6 +158,8 @@ sealed interface MembershipMessage extends MessageBody {
             case WRONG_CLUSTER -> new WrongCluster(in.string(), in.string());
             case HEARTBEAT -> new Heartbeat(NodeReport.read(in), in.list(Commit::read));
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32(), in.list(Commit::read));
+            case VOTERS_REQUEST -> new VotersRequest(in.i32(), in.i64());
+            case VOTERS_REPLY -> new VotersReply(in.i64(), in.ints());
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));

@@ -16,6 +16,8 @@ enum MembershipMessageType implements Coded {
     REPORT_REQUEST(7),
     REPORT_REPLY(8),
     WELCOME(9),
+    VOTERS_REQUEST(10),
+    VOTERS_REPLY(11),
     FORCE_REQUEST(20),
     FORCE_REPLY(21);
 

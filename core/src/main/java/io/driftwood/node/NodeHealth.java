@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param node its id, or 0 until it has joined
  * @param healthy false if it needs an operator: its disk has failed, is full or is a copy that waits, or the cluster has refused it
- * @param ready whether it has joined and each of its members has caught up, so that the next node may be restarted
+ * @param ready whether it has joined, each of its members has caught up, and every group has had three voters since it
+ *     started, so that the next node may be restarted
  * @param problems in plain words
  */
 public record NodeHealth(int node, boolean healthy, boolean ready, List<String> problems) {}

@@ -136,9 +136,11 @@ public final class ServerNode implements Actor {
         self.disk.tick(self.loop.nanoTime());
         if (gate != null) gate.tick();
         else membership.tick();
+        if (membership.readiness.obstacle() != null && ownHealth().ready())
+            membership.readiness.ask(membership.coordinator());
         // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
-        if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null && health().ready())
-            self.storage.releaseQuarantine(Quarantine.UNKNOWN_GROUPS);
+        if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null
+                && ownHealth().ready()) self.storage.releaseQuarantine(Quarantine.UNKNOWN_GROUPS);
     }
 
     @Override
@@ -404,6 +406,15 @@ public final class ServerNode implements Actor {
     }
 
     public NodeHealth health() {
+        NodeHealth own = ownHealth();
+        String obstacle = membership.readiness.obstacle();
+        return own.ready() && obstacle != null
+                ? new NodeHealth(own.node(), own.healthy(), false, List.of(obstacle))
+                : own;
+    }
+
+    /** Of this node and its members, whatever the rest of the cluster lacks. */
+    private NodeHealth ownHealth() {
         List<String> problems = new ArrayList<>();
         String trouble = self.storage.trouble();
         if (trouble != null) problems.add("This node " + trouble);

@@ -63,8 +63,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         for (String address : seeds()) {
             String name = "node-" + (nodes.size() + 1);
             NodeSettings node = NodeSettings.of(clusterName(), address, name, seeds(), memoryBytes);
-            var settings = new ServerSettings(
-                    Address.parse(address), directory.resolve(name), Credentials.NONE, false, null, node);
+            var settings =
+                    new ServerSettings(Address.parse(address), directory.resolve(name), Credentials.NONE, false, node);
             nodes.add(new EmbeddedNode(nodes.size() + 1, settings));
         }
         operator = Operator.connect(options());

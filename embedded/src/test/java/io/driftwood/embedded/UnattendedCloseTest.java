@@ -74,7 +74,7 @@ class UnattendedCloseTest {
             String name = "node-" + old.id();
             var node = NodeSettings.of(OTHER, old.address(), name, cluster.seeds(), 64 << 20);
             var settings = new ServerSettings(
-                    Address.parse(old.address()), directory.resolve(name), Credentials.NONE, false, null, node);
+                    Address.parse(old.address()), directory.resolve(name), Credentials.NONE, false, node);
             others.add(new EmbeddedNode(old.id(), settings));
         }
         others.forEach(EmbeddedNode::start);

@@ -4,26 +4,31 @@ import io.driftwood.node.NodeHealth;
 import io.driftwood.server.PageServer.Page;
 import io.driftwood.transport.Address;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** {@code /health}, {@code /ready} and {@code /metrics}. Each asks the loop, so a node that is stuck fails them. */
-final class Endpoints implements AutoCloseable {
+/**
+ * {@code /health}, {@code /ready} and {@code /metrics}. Each asks the loop, so a node that is stuck fails them. They open
+ * before the node reads its disk: that can take minutes, and a supervisor that got no answer would restart it for ever.
+ */
+public final class Endpoints implements AutoCloseable {
     private static final int LOOP_SECONDS = 2;
+    private static final NodeHealth STARTING =
+            new NodeHealth(0, true, false, List.of("This node is starting, and reading its disk."));
+
+    private record Started(
+            Supplier<CompletableFuture<NodeHealth>> health,
+            Supplier<CompletableFuture<Metrics.Observation>> observation) {}
 
     private final PageServer http;
-    private final Supplier<CompletableFuture<NodeHealth>> health;
-    private final Supplier<CompletableFuture<Metrics.Observation>> observation;
+    private volatile @Nullable Started node;
 
-    Endpoints(
-            Address address,
-            Supplier<CompletableFuture<NodeHealth>> health,
-            Supplier<CompletableFuture<Metrics.Observation>> observation) {
-        this.health = health;
-        this.observation = observation;
+    public Endpoints(Address address) {
         try {
             http = new PageServer(address.resolve(), this::page);
         } catch (IOException e) {
@@ -31,12 +36,26 @@ final class Endpoints implements AutoCloseable {
         }
     }
 
+    int port() {
+        return http.port();
+    }
+
+    void started(
+            Supplier<CompletableFuture<NodeHealth>> health,
+            Supplier<CompletableFuture<Metrics.Observation>> observation) {
+        node = new Started(health, observation);
+    }
+
     private Page page(String path) {
+        Started started = node;
         try {
             return switch (path) {
-                case "/health" -> check(NodeHealth::healthy, "healthy");
-                case "/ready" -> check(NodeHealth::ready, "ready");
-                case "/metrics" -> new Page(200, scrape(await(observation)));
+                case "/health" -> check(started, NodeHealth::healthy, "healthy");
+                case "/ready" -> check(started, NodeHealth::ready, "ready");
+                case "/metrics" ->
+                    new Page(
+                            200,
+                            started == null ? Metrics.scrapeStarting(STARTING) : scrape(await(started.observation)));
                 default -> new Page(404, "try /health, /ready or /metrics\n");
             };
         } catch (CompletionException e) {
@@ -49,8 +68,8 @@ final class Endpoints implements AutoCloseable {
         return Metrics.scrape(seen);
     }
 
-    private Page check(Predicate<NodeHealth> test, String word) {
-        NodeHealth now = await(health);
+    private static Page check(@Nullable Started started, Predicate<NodeHealth> test, String word) {
+        NodeHealth now = started == null ? STARTING : await(started.health);
         boolean passes = test.test(now);
         var text = new StringBuilder(passes ? "" : "not ").append(word).append('\n');
         for (String problem : now.problems()) text.append(problem).append('\n');

@@ -16,8 +16,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,8 @@ final class Metrics {
             ClusterStatus status,
             @Nullable StatusSnapshot cluster,
             Traffic traffic,
-            List<MemoryBudget.Usage> budget) {}
+            List<MemoryBudget.Usage> budget,
+            Map<String, Duration> certificatesLeft) {}
 
     private Metrics() {}
 
@@ -51,16 +54,28 @@ final class Metrics {
         }
         if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
         for (var share : seen.budget()) metrics.budget(share);
+        seen.certificatesLeft().forEach(metrics::certificate);
         metrics.group(status.directory(), self);
         for (var shard : status.shards()) metrics.group(shard, self);
-        String text = metrics.registry.scrape();
-        metrics.registry.close();
+        return metrics.finish();
+    }
+
+    /** For a node that is still reading its disk. */
+    static String scrapeStarting(NodeHealth health) {
+        var metrics = new Metrics();
+        metrics.health(health);
+        return metrics.finish();
+    }
+
+    private String finish() {
+        String text = registry.scrape();
+        registry.close();
         return text;
     }
 
     private void health(NodeHealth health) {
         gauge("healthy", health.healthy() ? 1 : 0, "0 if this node needs an operator");
-        gauge("ready", health.ready() ? 1 : 0, "1 if it has joined and all its members have caught up");
+        gauge("ready", health.ready() ? 1 : 0, "1 if /ready says so");
     }
 
     private void traffic(Traffic traffic) {
@@ -114,6 +129,11 @@ final class Metrics {
         gauge("shortage.shards", shortage.shards().length, "Shards that are running out of room, for this cause");
         if (shortage.fullInMs() != Shortage.UNKNOWN)
             gauge("shortage.left.seconds", shortage.fullInMs() / 1e3, "Until the first of them is full, at this rate");
+    }
+
+    private void certificate(String name, Duration left) {
+        tags = Tags.of("certificate", name);
+        gauge("certificate.left.seconds", left.toSeconds(), "Until it expires, and negative once it has");
     }
 
     private void budget(MemoryBudget.Usage share) {

@@ -8,12 +8,15 @@ import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
+import io.driftwood.wire.HostWarning;
 import io.driftwood.wire.ProcessStats;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** What this process has used. */
 final class ProcessMeter implements HostProcess {
@@ -23,6 +26,7 @@ final class ProcessMeter implements HostProcess {
     private final EventLoop loop;
     private final FileDisk disk;
     private final MemoryBudget budget;
+    private final Supplier<List<HostWarning>> warnings;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final Safepoints safepoints = new Safepoints();
@@ -30,7 +34,8 @@ final class ProcessMeter implements HostProcess {
     private long residentAtNs = System.nanoTime();
     private boolean isReading;
 
-    ProcessMeter(EventLoop loop, FileDisk disk, MemoryBudget budget) {
+    ProcessMeter(EventLoop loop, FileDisk disk, MemoryBudget budget, Supplier<List<HostWarning>> warnings) {
+        this.warnings = warnings;
         this.disk = disk;
         this.budget = budget;
         this.loop = loop;
@@ -74,7 +79,8 @@ final class ProcessMeter implements HostProcess {
                 bufferLimitBytes,
                 bufferRefusals,
                 Math.max(0, threads.getTotalThreadAllocatedBytes()),
-                disk.writes());
+                disk.writes(),
+                warnings.get());
     }
 
     private static long readResidentBytes() {

@@ -4,9 +4,14 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
+import io.driftwood.server.jvm.MemoryPlan;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.transport.EventLoop;
+import io.driftwood.wire.HostWarning;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +26,22 @@ public final class Server implements AutoCloseable {
     private static final int HAND_OVER_SECONDS = 10;
     private static final int FILE_DESCRIPTORS = 2048;
 
-    private final MemoryBudget budget = new MemoryBudget();
+    private static final long REVIEW_EVERY_NS = 1_000_000_000;
+
+    private final MemoryBudget budget;
+    private final CertificateExpiry expiry;
+    private final @Nullable Endpoints endpoints;
     private final EventLoop loop;
     private final FileDisk disk;
 
     private @Nullable ServerNode node;
-    private @Nullable Endpoints endpoints;
+    private List<String> notices = List.of();
+    private volatile List<HostWarning> warnings = List.of();
 
-    private Server(ServerSettings settings) {
+    private Server(ServerSettings settings, long budgetBytes, @Nullable Endpoints endpoints) {
+        this.endpoints = endpoints;
+        budget = new MemoryBudget(budgetBytes);
+        expiry = new CertificateExpiry(settings.credentials().expiries(), Instant.now());
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
                 .limitConnections(maxConnections());
         try {
@@ -41,21 +54,41 @@ public final class Server implements AutoCloseable {
 
     /** Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. */
     public static Server start(ServerSettings settings) {
-        var server = new Server(settings);
+        return new Server(settings, MemoryBudget.DEFAULT_BYTES, null).begin(settings);
+    }
+
+    /** The same, for a node that has its process to itself. It takes over the endpoints, which are answering already. */
+    public static Server startAlone(ServerSettings settings, MemoryPlan memory, @Nullable Endpoints endpoints) {
+        var server = new Server(settings, memory.budgetBytes(), endpoints);
+        server.notices = Surroundings.notices(settings.data(), memory);
+        return server.begin(settings);
+    }
+
+    private Server begin(ServerSettings settings) {
         try {
-            server.serve(settings);
+            serve(settings);
         } catch (RuntimeException e) {
-            server.end(server.disk.wasSealed());
+            end(disk.wasSealed());
             throw e;
         }
-        return server;
+        return this;
+    }
+
+    /** Logs each warning as it first appears, and keeps them all for the node's reports. */
+    private void review() {
+        List<HostWarning> latest = new ArrayList<>(expiry.warnings(Instant.now()));
+        for (String notice : notices) latest.add(new HostWarning(false, notice));
+        for (HostWarning warning : latest) {
+            if (!warnings.contains(warning)) LOG.warn("{}", warning.text());
+        }
+        warnings = List.copyOf(latest);
+        loop.schedule(REVIEW_EVERY_NS, this::review);
     }
 
     private void serve(ServerSettings settings) {
-
-        var meter = new ProcessMeter(loop, disk, budget);
-
+        var meter = new ProcessMeter(loop, disk, budget, () -> warnings);
         loop.start(() -> {
+            review();
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.recordStart();
             if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);
@@ -63,8 +96,7 @@ public final class Server implements AutoCloseable {
             node = made;
             return made;
         });
-        if (settings.http() != null)
-            endpoints = new Endpoints(settings.http(), () -> ask(ServerNode::health), () -> ask(this::observe));
+        if (endpoints != null) endpoints.started(() -> ask(ServerNode::health), () -> ask(this::observe));
         LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
     }
 
@@ -78,7 +110,12 @@ public final class Server implements AutoCloseable {
 
     private Metrics.Observation observe(ServerNode running) {
         return new Metrics.Observation(
-                running.health(), running.localStatus(), running.statusSnapshot(), loop.traffic(), budget.usage());
+                running.health(),
+                running.localStatus(),
+                running.statusSnapshot(),
+                loop.traffic(),
+                budget.usage(),
+                expiry.left(Instant.now()));
     }
 
     private <T> CompletableFuture<T> ask(Function<ServerNode, T> question) {

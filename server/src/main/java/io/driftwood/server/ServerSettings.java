@@ -1,25 +1,15 @@
 package io.driftwood.server;
 
 import io.driftwood.node.NodeSettings;
-import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /**
- * @param http where to serve metrics and health checks, if anywhere
  * @param insecure whether to listen beyond loopback even without credentials
  */
-public record ServerSettings(
-        Address listen,
-        Path data,
-        Credentials credentials,
-        boolean insecure,
-        @Nullable Address http,
-
-        NodeSettings node) {
+public record ServerSettings(Address listen, Path data, Credentials credentials, boolean insecure, NodeSettings node) {
 
     public ServerSettings {
         InetSocketAddress resolved = listen.resolve();
@@ -34,9 +24,5 @@ public record ServerSettings(
             if (Address.parse(seed).port() == 0)
                 throw new IllegalArgumentException("the seed " + seed + " has no port");
         }
-    }
-
-    public long maxJavaHeapBytes() {
-        return MaxHeapSize.bytes(node.memoryLimitBytes(), node.directory().shardsPerNode());
     }
 }

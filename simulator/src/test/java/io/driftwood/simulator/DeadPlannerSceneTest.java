@@ -115,6 +115,27 @@ class DeadPlannerSceneTest {
         }
     }
 
+    /** The coordinator may be back before any shard has a leader to say how much it holds. */
+    @Test
+    void whatTheHeapHeldBeforeARestartIsNotCountedAsGrowth() {
+        for (long seed = 1; seed <= 8; seed++) {
+            try (PlannerScene scene = new PlannerScene(seed, 4, false)) {
+                int killed = scene.kill(Workload.LONG_LEASE_MS);
+                scene.cluster.machines().forEach(machine -> machine.crash(false));
+                for (var machine : scene.cluster.machines()) {
+                    machine.start();
+                    machine.slowDown(1, 100);
+                }
+                scene.run(15);
+                var program = scene.status().programs().stream()
+                        .filter(each -> each.id() == killed)
+                        .findAny()
+                        .orElseThrow();
+                assertTrue(program.heapGrowthBytes() < scene.status().bytes() / 10, program + " at seed " + seed);
+            }
+        }
+    }
+
     @Test
     void aLeaseThatWasAskedForIsHonouredAndItsCostIsTold() {
         try (PlannerScene scene = new PlannerScene(1, 1.64)) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Runs {@code driftwood} as a user would: in a process of its own, with arguments that are split at spaces. */
 public record Commands(Path workingDirectory, Map<String, String> environment) {
@@ -28,6 +29,12 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
         Ended ended = run(line, pieces);
         assertEquals(0, ended.code(), ended.output());
         return ended.output();
+    }
+
+    /** The same, and shows each line of the output as it comes. */
+    public void succeedsAs(String line, Consumer<String> reader, String... pieces) {
+        Ended ended = start(Main.class.getName(), line, reader, pieces);
+        assertEquals(0, ended.code(), ended.output());
     }
 
     /** For a command that is turned down until the cluster is ready for it. */
@@ -48,15 +55,15 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
 
     /** As {@code driftwood run} does. */
     void runs(Path source, String arguments, String... pieces) {
-        Ended ended = start(source.toString(), arguments, pieces);
+        Ended ended = start(source.toString(), arguments, _ -> {}, pieces);
         assertEquals(0, ended.code(), ended.output());
     }
 
     private Ended run(String line, String... pieces) {
-        return start(Main.class.getName(), line, pieces);
+        return start(Main.class.getName(), line, _ -> {}, pieces);
     }
 
-    private Ended start(String main, String line, String... pieces) {
+    private Ended start(String main, String line, Consumer<String> reader, String... pieces) {
         List<String> command = new ArrayList<>(LocalNode.command("-XX:TieredStopAtLevel=1"));
         command.removeLast();
         command.set(command.size() - 1, main);
@@ -68,7 +75,12 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
             builder.environment().keySet().removeAll(List.of("DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
             builder.environment().putAll(environment);
             Process process = builder.start();
-            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+            var all = new StringBuilder();
+            process.inputReader(UTF_8).lines().forEach(said -> {
+                all.append(said).append('\n');
+                reader.accept(said);
+            });
+            String output = all.toString();
             for (String piece : pieces)
                 assertTrue(output.contains(piece), "`" + line + "` did not say '" + piece + "':\n" + output);
             return new Ended(process.onExit().join().exitValue(), output);

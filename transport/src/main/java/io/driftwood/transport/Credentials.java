@@ -11,8 +11,12 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +49,8 @@ public final class Credentials {
 
     /** Where the token came from, if that was a directory. */
     private @Nullable Path tokenDirectory;
+
+    private Map<String, Instant> expiries = Map.of();
 
     private final List<String> programDigests;
     private final List<String> operatorDigests;
@@ -99,7 +105,7 @@ public final class Credentials {
         String certificate = read(directory, CERTIFICATE_FILE);
         String key = read(directory, KEY_FILE);
         try {
-            return new Credentials(
+            var credentials = new Credentials(
                     client(authority)
                             .keyManager(stream(certificate), stream(key))
                             .build(),
@@ -112,9 +118,25 @@ public final class Credentials {
                     "",
                     CredentialTexts.readDigests(directory, PROGRAM_DIGESTS_FILE),
                     CredentialTexts.readDigests(directory, OPERATOR_DIGESTS_FILE));
-        } catch (SSLException e) {
+            credentials.expiries = Pem.expiries(certificate, authority);
+            return credentials;
+        } catch (SSLException | CertificateException e) {
             throw new IllegalArgumentException("the credentials in " + directory + " cannot be used: " + e, e);
         }
+    }
+
+    /** When a node's own certificate ends, under "node", and when its authority's does, under "authority". */
+    public Map<String, Instant> expiries() {
+        return expiries;
+    }
+
+    /** Why a handshake failed. The JDK's own words for an expiry are "validity check failed". */
+    static String explain(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateExpiredException)
+                return "TLS failed, since the node's certificate has expired (" + cause.getMessage() + ")";
+        }
+        return "TLS failed; are both certificates this cluster's? " + failure.getMessage();
     }
 
     public static String digest(String token) {

@@ -322,8 +322,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         Throwable cause = thrown.getCause() instanceof SSLException ? thrown.getCause() : thrown;
         if (cause instanceof Error) context.loop.fail(cause);
         else if (link == null && cause instanceof NotSslRecordException) refuse("the node does not use TLS");
-        else if (link == null && cause instanceof SSLHandshakeException)
-            refuse("TLS failed; are both certificates this cluster's? " + cause.getMessage());
+        else if (link == null && cause instanceof SSLHandshakeException) refuse(Credentials.explain(cause));
         // TLS goes on reading for a while after a close, and by then a loop that is ending has stopped its helpers.
         else if (!closed && !(cause instanceof IOException))
             context.complain(channel.remoteAddress() + " failed: " + cause);

@@ -71,7 +71,8 @@ public final class NodeRouter extends Router {
     private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
         if (relay.hasRoom(back, message.from(), 0))
             envelopes.sendThrough(back, message.from(), new PongMessage(ping.link(), ping.sentNs(), 0));
-        if (!ping.isDetour()) return;
+        // A node has a link to its own address too, and after a stall may try a relay for it. That is no cut.
+        if (!ping.isDetour() || message.from() == envelopes.self()) return;
         detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));
         // Programs come first, and so give way to nodes: any program can claim a detour.
         if (detours.size() > MAX_DETOURS_SHOWN) detours.pollFirstEntry();

@@ -1,5 +1,7 @@
 package io.driftwood.wire;
 
+import java.util.List;
+
 /**
  * What a node's process has used since it started. "Recent" is the longest of the last few seconds. The JVM's pauses are
  * {@link #UNKNOWN} if they can't be seen, and whatever else its host does not measure is 0.
@@ -22,10 +24,11 @@ public record ProcessStats(
         long bufferLimitBytes,
         long bufferRefusals,
         long javaAllocatedBytes,
-        DiskWrites diskWrites) {
+        DiskWrites diskWrites,
+        List<HostWarning> warnings) {
     public static final long UNKNOWN = -1;
     public static final ProcessStats NONE =
-            new ProcessStats(0, 0, 0, 0, 0, 0, UNKNOWN, 0, UNKNOWN, 0, 0, 0, 0, 0, DiskWrites.NONE);
+            new ProcessStats(0, 0, 0, 0, 0, 0, UNKNOWN, 0, UNKNOWN, 0, 0, 0, 0, 0, DiskWrites.NONE, List.of());
 
     public void write(Writer out) {
         out.i64(cpuNs).i64(residentBytes).i64(packetsSent).i64(packetsReceived);
@@ -37,6 +40,7 @@ public record ProcessStats(
                 .i64(recentTurnNs);
         out.i64(bufferBytes).i64(bufferLimitBytes).i64(bufferRefusals).i64(javaAllocatedBytes);
         diskWrites.write(out);
+        out.list(warnings, HostWarning::write);
     }
 
     public static ProcessStats read(Reader in) {
@@ -55,6 +59,7 @@ public record ProcessStats(
                 in.i64(),
                 in.i64(),
                 in.i64(),
-                DiskWrites.read(in));
+                DiskWrites.read(in),
+                in.list(HostWarning::read));
     }
 }

@@ -93,6 +93,14 @@ class CrowdedRelayTest implements Loop {
         assertEquals(16, destination.detours().size());
     }
 
+    @Test
+    void aNodeReportsNoCutBetweenItselfAndItself() {
+        Writer ping = new PingMessage(-1, 0, true).frame(new Writer(), 0);
+        Writer relayed = new RelayedMessage(DESTINATION, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
+        party(DESTINATION).receive(party(DESTINATION).to(RELAY), Reader.of(relayed.toArray()));
+        assertEquals(List.of(), ((NodeRouter) party(DESTINATION).router).detours());
+    }
+
     /** N6. The program's pings don't get through, as when they wait behind its own requests. */
     @Test
     void aLinkThatBringsAnswersIsNotTakenForCut() {

@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 /** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final int MAX_GROUPS_NAMED = 8;
     private static final int MAX_WAITING_HEIRS = 4096;
 
     final ProposalQueue proposals;
@@ -174,6 +176,16 @@ public final class Coordinator {
 
     public void heartbeat(NodeReport report) {
         editor.heard(report);
+    }
+
+    /** The first few groups that one more stop would halt. Null unless that process is the one last heard as that node. */
+    public int @Nullable [] groupsShortOfVoters(int node, long incarnation) {
+        if (liveness.incarnation(node) != incarnation) return null;
+        return Stream.concat(Stream.of(state.map().directoryGroup()), state.map().shards().stream())
+                .filter(each -> each.open() && !liveness.hasAllVotersUp(each))
+                .limit(MAX_GROUPS_NAMED)
+                .mapToInt(ClusterMap.ShardEntry::id)
+                .toArray();
     }
 
     /** Those that have had the time to report, and have not. */

@@ -61,7 +61,7 @@ final class EarlyExpiry {
         nextSampleNs = nowNs + gapNs;
         if (!liveness.isComplete()) return;
         forecast.sample(nowNs, state.map(), liveness);
-        leases.setHeapBytes(forecast.totalBytes());
+        leases.setGrownBytes(forecast.grownBytes());
 
         Set<Integer> overdue = leases.pastMinimum();
         if (overdue.isEmpty() && state.boundary().absentPrograms().length == 0) forecast.forgetOutage();

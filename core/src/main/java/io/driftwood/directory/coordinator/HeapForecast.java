@@ -23,6 +23,7 @@ final class HeapForecast {
 
     private static final class SizeHistory {
         final long[] bytes = new long[SAMPLES];
+        long firstBytes;
         long limitBytes;
         int leader;
         long refusals;
@@ -69,6 +70,7 @@ final class HeapForecast {
         if (shard == null) {
             shard = new SizeHistory();
             Arrays.fill(shard.bytes, stats.bytes());
+            shard.firstBytes = stats.bytes();
             shards.put(id, shard);
         }
         shard.bytes[slot(0)] = stats.bytes();
@@ -80,11 +82,11 @@ final class HeapForecast {
         shard.limitBytes = limitBytes;
     }
 
-    /** What all shards hold, or -1 before the first sample. */
-    long totalBytes() {
+    /** By how much the shards have grown, each since it was first heard of. After a restart that is late for some. */
+    long grownBytes() {
         long total = 0;
-        for (SizeHistory shard : shards.values()) total += shard.bytes[slot(0)];
-        return samples == 0 ? -1 : total;
+        for (SizeHistory shard : shards.values()) total += shard.bytes[slot(0)] - shard.firstBytes;
+        return total;
     }
 
     /** Call at each sample while some program is absent. */

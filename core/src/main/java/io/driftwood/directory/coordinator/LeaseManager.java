@@ -59,7 +59,7 @@ final class LeaseManager {
     private final Map<Integer, Integer> joiningWithToken = new HashMap<>();
 
     private final Writer out = new Writer();
-    private long heapBytes = -1;
+    private long grownBytes;
     private byte[] sealedFence = {};
     private int sealedCount;
 
@@ -68,7 +68,7 @@ final class LeaseManager {
         long handles = -1;
 
         /** What the heap held when the program was last heard from, or as soon after as was known. */
-        long heapBytesThen = -1;
+        long grownBytesThen;
 
         boolean ending;
         boolean isLeaving;
@@ -195,14 +195,12 @@ final class LeaseManager {
 
     private void touch(LeaseState lease) {
         lease.heardAtNs = clockNs.getAsLong();
-        lease.heapBytesThen = heapBytes;
+        lease.grownBytesThen = grownBytes;
     }
 
-    /** What all shards hold now, for saying what a silence costs. */
-    void setHeapBytes(long bytes) {
-        if (heapBytes < 0)
-            for (ProgramTable.ProgramEntry program : state.programs.all()) lease(program.id()).heapBytesThen = bytes;
-        heapBytes = bytes;
+    /** By how much the heap has grown in this term, for saying what a silence costs. */
+    void setGrownBytes(long bytes) {
+        grownBytes = bytes;
     }
 
     void renew(int program, Link from, long handles, List<Shortage> shortages) {
@@ -347,6 +345,6 @@ final class LeaseManager {
                 program.lease().maxMs(),
                 silenceMs(program.id()),
                 lease.handles,
-                lease.heapBytesThen < 0 ? 0 : Math.max(0, heapBytes - lease.heapBytesThen));
+                Math.max(0, grownBytes - lease.grownBytesThen));
     }
 }

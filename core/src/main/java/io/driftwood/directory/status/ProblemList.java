@@ -84,6 +84,7 @@ final class ProblemList {
                     "So many nodes are silent that the network may be at fault. Their members are replaced only after a silence of "
                             + StatusFormat.duration(NANOSECONDS.toMillis(liveness.graceNs())) + ".");
         }
+        HostWarnings.problems(nodes).forEach(this::add);
         nodes.forEach(this::ofNode);
         ofLinks(nodes);
         groups.forEach(this::ofMembers);

@@ -20,6 +20,7 @@ import io.driftwood.wire.ShardStats;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Puts a map and the nodes' reports together into a {@link ClusterStatus}. */
 public final class StatusBuilder {
@@ -57,7 +58,8 @@ public final class StatusBuilder {
                 ready,
                 settled,
                 problems.list(),
-                collection.notices(),
+                Stream.concat(collection.notices().stream(), HostWarnings.notices(nodes).stream())
+                        .toList(),
                 snapshot.shortages(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),

@@ -1,6 +1,7 @@
 package io.driftwood.server.jvm;
 
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.platform.MemoryBudget;
 
 /**
  * M3: how large a node's Java heap may have to grow. It is only a ceiling, since {@link SoftHeapLimit} keeps the heap
@@ -12,8 +13,11 @@ public final class MaxHeapSize {
     /** As in node.options, which says why. */
     private static final long MIN_BYTES = 1000 * MIB;
 
-    /** The shares of the memory budget that are on the Java heap, the entry cache, the log's index, and HTTP. */
-    private static final long NODE_BYTES = 576 * MIB;
+    /** The shares of the whole memory budget that are on the Java heap. */
+    private static final long BUDGET_BYTES = 480 * MIB;
+
+    /** The entry cache, the log's index, and HTTP. */
+    private static final long NODE_BYTES = 96 * MIB;
 
     /** Roots, tickets, sessions, the remote SATB queue, and the buffers for one entry, reply, chunk and copy. */
     private static final long MEMBER_BYTES = 48 * MIB;
@@ -27,6 +31,14 @@ public final class MaxHeapSize {
     private MaxHeapSize() {}
 
     public static long bytes(long memoryLimitBytes, int shardsPerNode) {
+        return bytes(memoryLimitBytes, shardsPerNode, MemoryBudget.DEFAULT_BYTES);
+    }
+
+    static long ofBudget(long budgetBytes) {
+        return BUDGET_BYTES * budgetBytes / MemoryBudget.DEFAULT_BYTES;
+    }
+
+    static long bytes(long memoryLimitBytes, int shardsPerNode, long budgetBytes) {
         // A node gets more members as shards outgrow their cap.
         long members = 3L * shardsPerNode + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
         // The least that an object can take is its slot, of 8 bytes.
@@ -35,8 +47,10 @@ public final class MaxHeapSize {
         long pageTableBytes = memoryLimitBytes / 64;
         // An entry takes 16 bytes, and is earned by 768 of state.
         long indexBytes = Math.min(memoryLimitBytes / 48, members * MAX_INDEX_BYTES);
-        long needed = NODE_BYTES + members * MEMBER_BYTES + bitmapBytes + pageTableBytes + indexBytes;
-        return Math.max(MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
+        long needed =
+                NODE_BYTES + ofBudget(budgetBytes) + members * MEMBER_BYTES + bitmapBytes + pageTableBytes + indexBytes;
+        // A node that is too small for the whole budget has nothing to spare for a round figure.
+        return Math.max(budgetBytes < MemoryBudget.DEFAULT_BYTES ? 0 : MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
     }
 
     /** The JVM's option for that. */

@@ -1,0 +1,49 @@
+package io.driftwood.transport;
+
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds when the certificates in PEM texts end. Like Netty, it passes over whatever is between them. */
+final class Pem {
+    private static final Pattern CERTIFICATE = Pattern.compile("BEGIN\\s[^-]*CERTIFICATE[^-]*-+([^-]+)-+END");
+
+    private Pem() {}
+
+    /** Of the authorities, only that of this chain counts: an old one is left in the file while certificates are changed. */
+    static Map<String, Instant> expiries(String chainPem, String authoritiesPem) throws CertificateException {
+        List<X509Certificate> chain = certificates(chainPem);
+        Map<String, Instant> ends = new HashMap<>();
+        chain.stream().map(Pem::end).min(Comparator.naturalOrder()).ifPresent(end -> ends.put("node", end));
+        certificates(authoritiesPem).stream()
+                .filter(authority -> chain.stream()
+                        .anyMatch(each -> each.getIssuerX500Principal().equals(authority.getSubjectX500Principal())))
+                .map(Pem::end)
+                .max(Comparator.naturalOrder())
+                .ifPresent(end -> ends.put("authority", end));
+        return Map.copyOf(ends);
+    }
+
+    private static Instant end(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant();
+    }
+
+    private static List<X509Certificate> certificates(String pem) throws CertificateException {
+        List<X509Certificate> all = new ArrayList<>();
+        for (Matcher found = CERTIFICATE.matcher(pem); found.find(); ) {
+            var encoded = new ByteArrayInputStream(Base64.getMimeDecoder().decode(found.group(1)));
+            all.add((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded));
+        }
+        return all;
+    }
+}
