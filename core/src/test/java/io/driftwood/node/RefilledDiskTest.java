@@ -157,13 +157,17 @@ class RefilledDiskTest {
     /** Stops every node. Only n1 and n2 had that batch, and the shard has committed an entry of it. */
     private void damageTheLastBatchOfN2() {
         cluster.kill("n3");
-        cluster.run(1000 * MS);
-        cluster.send(cluster.coordinator(), Role.OPERATOR, ask(AdminCommand.COLLECT, ""));
-        long before = member("n2").lastIndex();
-        awaitClosely(() -> member("n2").lastIndex() > before);
         Map<String, byte[]> files = new TreeMap<>();
-        cluster.files("n2").forEach((name, bytes) -> files.put(name, bytes.clone()));
-        awaitClosely(() -> member("n1").appliedIndex() > before);
+        // A second batch may be written meanwhile. To damage both records would be another fault: a lost disk.
+        for (int tries = 0; tries == 0 || changedEndRecords(files) != 1; tries++) {
+            assertTrue(tries < 20, "no entry was committed with just one batch");
+            cluster.run(1000 * MS);
+            cluster.send(cluster.coordinator(), Role.OPERATOR, ask(AdminCommand.COLLECT, ""));
+            long before = member("n2").lastIndex();
+            awaitClosely(() -> member("n2").lastIndex() > before);
+            cluster.files("n2").forEach((name, bytes) -> files.put(name, bytes.clone()));
+            awaitClosely(() -> member("n1").appliedIndex() > before);
+        }
         committed = member("n1").appliedIndex();
         cluster.kill("n1");
         cluster.kill("n2");
@@ -171,6 +175,13 @@ class RefilledDiskTest {
             int changed = Arrays.mismatch(files.getOrDefault(name, bytes), bytes);
             if (changed >= 0) bytes[changed] ^= 1;
         });
+    }
+
+    private long changedEndRecords(Map<String, byte[]> earlier) {
+        return cluster.files("n2").entrySet().stream()
+                .filter(file -> file.getKey().startsWith("record-end"))
+                .filter(file -> !Arrays.equals(file.getValue(), earlier.get(file.getKey())))
+                .count();
     }
 
     private static Writer ask(AdminCommand command, String arguments) {
