@@ -26,6 +26,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
+| [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 
 ## Replication and storage

@@ -225,7 +225,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [roll-call-wait](roll-call-wait.md) | after a shard's full restart, calls to it wait 2 s for another group that is down | **open** |
 | [crash-loop-cycles](crash-loop-cycles.md) | a program that died again and again stopped complete cycles | fixed |
 | [slow-search-after-loss](slow-search-after-loss.md) | after one forced recovery, long searches of an index in a transaction were refused for good | fixed |
-| [close-on-a-full-shard](close-on-a-full-shard.md) | `close` can wait for ever for room that only the closing program holds | **open** |
+| [close-on-a-full-shard](close-on-a-full-shard.md) | `close` can wait for ever for room that only the closing program holds | fixed |
 
 ## Found while fixing the others
 
@@ -257,9 +257,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |
 | [fourth-voter](fourth-voter.md) | status took a shard that needed an operator for one that was electing | fixed |
-| [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back if its client is slow to join again after an expiry | **open** |
+| [tester-out4-1](tester-out4-1.md) | a message that points to objects can't go back if its client is slow to join again after an expiry | fixed |
 | [tester-out5-1](tester-out5-1.md) | a close that gave up after 30 s lost what a message pointed to, or gave a message only to a handler that logs | fixed |
-| [may-be-back](may-be-back.md) | a message that `close` hands over may be in its channel too | **open** |
+| [may-be-back](may-be-back.md) | a message that `close` hands over may be in its channel too | fixed |
 | [departed-not-silent](departed-not-silent.md) | a program that closed as a cycle began could abandon it | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
@@ -282,7 +282,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
 | [piled-repeats](piled-repeats.md) | repeats to a shard whose log was stuck took the memory that its node's other shards read with | fixed |
-| [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
+| [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | fixed |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |

@@ -1,6 +1,9 @@
 # close-on-a-full-shard: `close` can wait for ever for room that only the closing program holds
 
-**Status.** Open. For a caller of `close` it came with the fix of [tester-out5-1](tester-out5-1.md), before which these messages lost their objects.
+**Status.** Fixed, by [keeping a message in its channel until it is acknowledged](../message-leases.md). A release needs no room, and `close` waits for at most three seconds.
+`CloseOnAFullShardTest` passes, and now also receives all eight messages afterwards.
+
+The rest of this page is of the earlier design, in which a take unlinked the message.
 
 **Found by** a tester, on real processes.
 

@@ -1,6 +1,9 @@
 # may-be-back: a message that `close` hands over may be in its channel too
 
-**Status.** Open. It no longer happens at an exit, or to a message that points to objects, where a close [now waits](tester-out5-1.md) for the answer.
+**Status.** Fixed, by [keeping a message in its channel until it is acknowledged](../message-leases.md). `close` hands nothing over, so the channel has the only copy whether or not a release was answered.
+The tests are `MessagesTest.aMessageWhoseReleaseIsNeverAnswered...`, the one after it, and `CloseInAnOutageTest`.
+
+The rest of this page is of the earlier design, in which a take unlinked the message.
 
 **Found by** the outside check.
 

@@ -1,6 +1,9 @@
 # put-back-order: a message that is put back can reach a rival consumer, and after a later one
 
-**Status.** Open.
+**Status.** Fixed, by [keeping a message in its channel until it is acknowledged](../message-leases.md). The proof below still holds, so the promise has changed: first deliveries are in order, consumers are rivals, and a message that comes back goes first and is marked as a repeat.
+The tests are `AbandonedReceivesTest.aRivalGetsItOnce...` and `aRivalIsNotStalledByIt...`, and `MessagesTest.aSlowConsumerStallsNoRival...`. `StoppedConsumersFuzzTest` still asks for the exact order with one consumer at a time.
+
+The rest of this page is of the earlier design, in which a take unlinked the message.
 
 **Found by** review, and by a tester on real processes. It is the price of the fixes of [client-4](client-4.md) and
 [stranded-messages](stranded-messages.md), before which that message was lost.

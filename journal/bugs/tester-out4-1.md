@@ -1,6 +1,9 @@
 # tester-out4-1: a message that points to objects can't go back if its client is slow to join again after an expiry
 
-**Status.** Open, in part. The objects are saved if the client joins again within 5 s of the expiry. For a longer absence no fix is possible. The order is fixed, except for a `close` that comes after the JVM's exit has begun closing (tester-exit-4, below).
+**Status.** Fixed, by [keeping a message in its channel until it is acknowledged](../message-leases.md). An expiry only ends the lease, so the message and all that it points to are whole however late the client comes back, and rule Q5 has gone.
+The tests are `ExpiredReceiverTest.evenIfTheClientJoinsAgainLate`, which now also reads the enclosure after a collection, `AbandonedReceivesTest.andIfItJoinsAgainLate...` and `ExpiredConsumersFuzzTest`, which excuses nothing.
+
+The rest of this page is of the earlier design, in which a take unlinked the message.
 
 **Found by** a tester.
 

@@ -6,13 +6,12 @@ import java.util.concurrent.*;
 
 /**
  * Messages that are taken for receives that are then given up. Each tray is a channel with one sender, and what
- * is put back must come once, and in order. A tray has a named root until it is empty, so the audit finds what nobody else took.
+ * is released must come once, marked as a repeat. A tray has a named root until it is empty, so the audit finds what nobody else took.
  */
 final class Returns {
     private static final String PREFIX = "tray-";
     private static final Duration WAIT = Duration.ofSeconds(1);
 
-    static volatile boolean isRestless;
 
     private final long number;
     private final Ref channel;
@@ -55,7 +54,7 @@ final class Returns {
                 if (Program.dice(2) == 0) theirs.close();
             }
         } finally {
-            Mail.close(other);
+            other.close();
         }
         tray.drain(scope);
     }
@@ -94,9 +93,8 @@ final class Returns {
         }
     }
 
-    /** Never rests from giving up receives, so whatever befalls it comes while messages are being taken or put back. */
+    /** Never rests from giving up receives, so whatever befalls it comes while messages are being leased or released. */
     static void giveUpUntilStopped(int shard, Path ready, Path stop) throws Exception {
-        isRestless = true;
         List<Thread> threads = new ArrayList<>();
         for (int i = 0; i < 4; i++) {
             Scope scope = Program.heap.scope();
@@ -176,14 +174,14 @@ final class Returns {
                     } catch (ExecutionException e) {
                         throw (Exception) e.getCause();
                     }
-                }, message -> message.ifPresent(m -> c.with("got", m.view().getLong(0))));
+                }, message -> message.ifPresent(m -> Mail.got(c, m)));
             } catch (Call.Failed _) {
             }
         });
     }
 
     private Call receiving() {
-        return Mail.receiving(channel, number, WAIT.toMillis());
+        return Mail.receiving(number, WAIT.toMillis());
     }
 
     private boolean receive(Scope scope) {

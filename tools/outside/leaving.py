@@ -1,5 +1,4 @@
 """Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
-import re
 import signal
 import time
 from nemesis import LEASE, Nemesis
@@ -119,13 +118,11 @@ class Leaving(Nemesis):
         if not leader.process: self.rig.start(leader)
 
     def _let_leave(self, *programs):
-        """Each must end within a minute, unless it has said that it has at least one message in hand. That one must end once the fault is mended."""
+        """Each must end within a minute, whatever messages it has leased."""
         self.rig.ask_to_stop(*programs)
         self._await(lambda: all(program.poll() is not None for program in programs), 60)
         for program in (program for program in programs if program.poll() is None):
-            with open(program.log) as log:
-                if not re.search(r"took for nobody: [1-9]\d* in hand", log.read()): raise Stuck(f"program {program.life} has not ended in 60 s")
-            self.notes.setdefault("held_out", []).append(program.life)
+            raise Stuck(f"program {program.life} has not ended in 60 s")
 
     def removed_collections(self):
         with self._beside("doomed"), self._beside("remover"):

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.ProgramProtocol;
+import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
@@ -8,6 +9,7 @@ import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -200,7 +202,7 @@ public final class AsyncScope {
             }
             if (failure != null) return set.completeExceptionally(failure);
             boolean wasUnset = old.equals(Refs.NULL) || old.equals(wanted);
-            return wasUnset ? set.complete(null) : set.completeExceptionally(Transaction.rootIsSet(name));
+            return wasUnset ? set.complete(null) : set.completeExceptionally(Roots.rootIsSet(name));
         });
     }
 
@@ -277,14 +279,52 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Optional<Message>> receive(Ref channel, Duration timeout) {
-        return startReceive(channel, timeout, CompletableFuture::completedFuture).promise;
+        return receive(channel, timeout, CompletableFuture::completedFuture);
     }
 
-    <T> ReceiveCall<T> startReceive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
-        ReceiveCall<T> call = new ReceiveCall<>(owner.forNext(), channel, readRest);
-        long untilNs = engine.deadline(Options.nanos(timeout));
-        var unused = start(channel, call.promise, () -> call.start(untilNs, timeoutNs()));
-        return call;
+    <T> CompletableFuture<Optional<T>> receive(
+            Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
+        return new ReceiveCall.Acknowledging<>(owner.forNext(), readRest)
+                .start(channel, LeaseTerms.untimed(channel.id), Options.nanos(timeout), timeoutNs());
+    }
+
+    public CompletableFuture<Optional<LeasedMessage<Message>>> lease(
+            Ref channel, Duration leaseTime, Duration timeout) {
+        return lease(channel, 1, leaseTime, timeout, leases -> leases.stream().findFirst());
+    }
+
+    public CompletableFuture<List<LeasedMessage<Message>>> lease(
+            Ref channel, int most, Duration leaseTime, Duration timeout) {
+        return lease(channel, most, leaseTime, timeout, leases -> leases);
+    }
+
+    /** The future is the call's own, so that to cancel it gives the messages back. */
+    private <R> CompletableFuture<R> lease(
+            Ref channel,
+            int most,
+            Duration leaseTime,
+            Duration timeout,
+            Function<List<LeasedMessage<Message>>, R> result) {
+        if (most < 1) throw new BadArgumentException("a lease must be of at least one message, not " + most);
+        if (most > Limit.LEASE_BATCH.max()) throw new BadArgumentException(Limit.LEASE_BATCH.exceededBy(most));
+        long leaseMs = Math.max(1, Options.nanos(Options.positive(leaseTime, "lease time")) / 1_000_000);
+        if (leaseMs > Limit.MESSAGE_LEASE_MS.max())
+            throw new BadArgumentException(Limit.MESSAGE_LEASE_MS.exceededBy(leaseMs));
+        HandleOwner holder = owner.forNext();
+        ReceiveCall<R> call = new ReceiveCall.Leasing<>(
+                holder,
+                all -> result.apply(all.stream()
+                        .map(held -> new LeasedMessage<Message>(this, holder, held, message -> message))
+                        .toList()));
+        return call.start(channel, new LeaseTerms(channel.id, most, leaseMs), Options.nanos(timeout), timeoutNs());
+    }
+
+    public CompletableFuture<Void> acknowledge(Collection<? extends LeasedMessage<?>> leases) {
+        List<LeasedMessage<?>> all = List.copyOf(leases);
+        return transact(tx -> {
+            all.forEach(tx::acknowledge);
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {

@@ -113,6 +113,7 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
             case FREED -> new FreedException(why);
             case LOST -> new LostException(why);
             case NO_TICKET -> new NoTicketException(why);
+            case LEASE_ENDED -> new LeaseEndedException(why);
             case EXPIRED -> new ExpiredException(why, failure.mayHaveRun());
             case CLOSED -> new ClosedException(why, failure.mayHaveRun());
             case BROKEN -> new DriftwoodException(why, failure.mayHaveRun());

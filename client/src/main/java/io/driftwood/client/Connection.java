@@ -1,12 +1,9 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.channels.ChannelTable;
-import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import java.lang.ref.Cleaner;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,8 +16,8 @@ final class Connection {
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    /** T2: once its program has closed, the messages that it could not put back. */
-    final CompletableFuture<List<StrandedMessage>> left = new CompletableFuture<>();
+    /** Completes once its program has closed, which is just before its loop stops. */
+    final CompletableFuture<Void> left = new CompletableFuture<>();
 
     /** Starts its thread only when a client first needs it. */
     private static final class Shared {
@@ -36,7 +33,6 @@ final class Connection {
         EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
         Engine engine = new Engine(options, loop, loop, loop::wake, role == Link.Role.PROGRAM ? Shared.CLEANER : null);
         loop.onRefused((address, reason) -> {
-            engine.program.turnedAwayBy(address);
             // Once in, one node that turns us away is no worse than one that is down.
             if (options.cluster != 0 || engine.cluster() != 0)
                 LOG.warn("{} refused the connection: {}", address, reason);
@@ -56,7 +52,7 @@ final class Connection {
             engine.program.close(
                     new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
             engine.stop();
-            left.complete(engine.program.strandedMessages());
+            left.complete(null);
         }
         closed.complete(null);
     }
@@ -70,27 +66,20 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        // On its own loop it may be one of several programs, and is told when to stop waiting.
-        long patienceNs = ownLoop == null ? ChannelTable.PATIENT_CLOSE_NS : Long.MAX_VALUE;
-        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, patienceNs, this::leave));
+        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::leave));
         return closed.copy();
-    }
-
-    /** Cuts short the wait of {@link #closeAsync} for messages to go back. */
-    void stopWaiting() {
-        engine.post(() -> engine.program.close(Engine.STOPPED, () -> {}));
     }
 
     private void leave() {
         engine.stop();
-        left.complete(engine.program.strandedMessages());
+        left.complete(null);
         if (ownLoop == null) closed.complete(null);
         else ownLoop.close();
     }
 
     /** Completes once the loop has done all that was asked of it before, or its program has closed. */
     CompletableFuture<?> nextTurn() {
-        CompletableFuture<Boolean> turn = left.thenApply(messages -> true);
+        CompletableFuture<Boolean> turn = left.thenApply(nothing -> true);
         engine.post(() -> turn.complete(true));
         return turn;
     }

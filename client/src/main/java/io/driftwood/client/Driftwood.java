@@ -217,26 +217,13 @@ public final class Driftwood implements AutoCloseable {
     }
 
     /**
-     * Lets go of every handle and leaves the cluster, after up to three seconds for takes that have left, or 30 for putting
-     * back messages that it has taken for nobody, or may have. If one of those points to objects, it waits for as long as that may
-     * yet go back, since nothing else would keep them. Calls in flight fail with {@link ClosedException}. When the
-     * JVM exits, the client is {@link #closeUnattended closed for you}, unless {@link Options#stayOpenAtExit} was asked for.
-     *
-     * @throws UnreturnedMessagesException with the messages that it could not put back, and the takes whose outcome it
-     *     could not learn. It has closed all the same
+     * Lets go of every handle and leaves the cluster. First it acknowledges the messages that receives have returned, and releases
+     * those that it has leased, for up to three seconds. Calls in flight fail with {@link ClosedException}. When the JVM exits, the
+     * client is closed for you, unless {@link Options#stayOpenAtExit} was asked for.
      */
     @Override
     public void close() {
         membership.close();
-    }
-
-    /**
-     * The same, for a caller that would only log that exception, as a framework does. It goes to the {@link
-     * Thread#setDefaultUncaughtExceptionHandler default handler} instead. That too may only log it, so this does not give up after 30
-     * seconds, but waits for as long as it has any messages in hand that may yet go back. A handler is given 30 seconds.
-     */
-    public void closeUnattended() {
-        membership.closeUnattended();
     }
 
     public CompletableFuture<Void> closeAsync() {

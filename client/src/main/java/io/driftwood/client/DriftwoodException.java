@@ -25,4 +25,9 @@ public class DriftwoodException extends RuntimeException {
     public final boolean mayHaveTakenEffect() {
         return mayHaveTakenEffect;
     }
+
+    /** Whether a call failed for want of a cluster or a program to make it, and not for anything that it read. */
+    final boolean saysNothingOfTheData() {
+        return this instanceof RefusedException || this instanceof ExpiredException || this instanceof ClosedException;
+    }
 }

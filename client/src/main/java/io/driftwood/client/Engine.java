@@ -144,10 +144,6 @@ final class Engine implements Actor {
         });
     }
 
-    boolean isListenedTo() {
-        return listener != null;
-    }
-
     /** On the caller's thread. A call's wait for the loop counts, since on a busy machine that can be long. */
     long deadline(long timeoutNs) {
         return loop.nanoTime() + timeoutNs;

@@ -1,8 +1,5 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.ProgramProtocol;
-import io.driftwood.client.internal.channels.ChannelTable;
-import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.platform.Link;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,14 +13,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Which program a client is to its cluster. When that one expires (T3), it joins as another. The new one shares nothing
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
- *
- * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake,
- * and gives up on those in hand only if it can hand them whole to a caller of close, or they can never go back.
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
     private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-    private static final Executor EACH_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
     private final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -31,23 +24,17 @@ final class Membership {
     /** Not done while a successor is being sought. */
     private volatile CompletableFuture<Void> rejoined = CompletableFuture.completedFuture(null);
 
-    /** From when one program has closed until the next has joined, or the search is given up. A close need not end it. */
+    /** From when one program has closed until the next has joined, or the search is given up. */
     private boolean isSeeking;
 
     private @Nullable Connection joining;
-    /** T2: what the latest program left stranded, until it has a successor. */
-    private List<StrandedMessage> orphans = List.of();
 
     private volatile boolean closed;
     private boolean hasExpired;
-    private boolean isOutOfTime;
-    private boolean hasWarned;
-    private @Nullable Connection probe;
 
     /** When the last program has closed, and no other will follow it. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
 
-    private final StrandedMessages stranded = new StrandedMessages();
     private final @Nullable ExitHook exitHook;
 
     record Joined(Connection connection, int id, int rejoins, int restartMark, Scope automatic) {
@@ -60,14 +47,14 @@ final class Membership {
         this.options = options;
         current = joinedAs(first, 0, options);
         exitHook = first.hasOwnLoop() && options.closesAtExit
-                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn(), () -> !gone.isDone())
+                ? new ExitHook(this::closeAsync, () -> current.connection.nextTurn())
                 : null;
     }
 
     /** Joins as the first program. The future completes on its loop. */
     CompletableFuture<Void> join() {
         Connection first = current.connection;
-        var unused = first.left.thenAccept(this::programClosed);
+        var unused = first.left.thenRun(this::programClosed);
         if (exitHook != null) exitHook.add();
         CompletableFuture<Void> adopted = new CompletableFuture<>();
         join(first).whenDone((nothing, failure) -> {
@@ -138,15 +125,10 @@ final class Membership {
         var unused = current.connection.closeAsync();
     }
 
-    private synchronized void programClosed(List<StrandedMessage> messages) {
-        orphans = messages;
+    private synchronized void programClosed() {
         isSeeking = true;
-        if (wantsSuccessor()) tryToRejoin();
+        if (hasExpired && !closed) tryToRejoin();
         else end();
-    }
-
-    private boolean wantsSuccessor() {
-        return hasExpired && (!closed || (!isOutOfTime && orphans.stream().anyMatch(StrandedMessage::needsSuccessor)));
     }
 
     private synchronized void tryToRejoin() {
@@ -175,18 +157,12 @@ final class Membership {
     private void succeedWith(Connection next) {
         synchronized (this) {
             if (!isSeeking) return;
-            List<StrandedMessage> inherited = orphans;
-            // Posted before any caller can see the successor, so that no receive overtakes them.
-            next.engine.post(() -> next.engine.program.inheritMessages(inherited));
-            orphans = List.of();
             isSeeking = false;
             hasExpired = false;
             joining = null;
-            var unused = next.left.thenAccept(this::programClosed);
-            if (closed) closeProgram(next);
+            var unused = next.left.thenRun(this::programClosed);
             adopt(next, current.rejoins + 1);
             rejoined.complete(null);
-            if (closed) return;
         }
         LOG.info("joined again, as program {}", current.id);
         for (Runnable listener : listeners) {
@@ -200,122 +176,23 @@ final class Membership {
 
     private void end() {
         isSeeking = false;
-        stranded.leftWith(current.engine(), orphans);
-        orphans = List.of();
         Connection last = joining == null ? current.connection : joining;
         var unused = last.closeAsync().thenRun(() -> gone.complete(null));
     }
 
     /** Waits if it can. */
     void close() {
-        if (!current.connection.hasOwnLoop()) {
-            beginClosing();
-            stranded.throwOnce();
-        } else if (isOnAnyLoop()) {
-            var unused = closeUnheard();
-        } else {
-            stranded.expectCaller();
-            beginClosing();
-            Waiter.awaitAlone(gone.copy(), () -> {});
-            stranded.throwOnce();
-        }
-    }
-
-    CompletableFuture<Void> closeAsync() {
-        stranded.expectCaller();
-        beginClosing();
-        return gone.thenRun(stranded::throwOnce);
-    }
-
-    /** For a caller that would do nothing with the messages. Waits if it can. */
-    void closeUnattended() {
-        CompletableFuture<Void> done = closeUnheard();
+        CompletableFuture<Void> done = closeAsync();
         if (current.connection.hasOwnLoop() && !isOnAnyLoop()) Waiter.awaitAlone(done, () -> {});
     }
 
-    private CompletableFuture<Void> closeUnheard() {
-        beginClosing();
-        if (!current.connection.hasOwnLoop()) return gone.thenRun(stranded::reportAsUncaught);
-        return gone.thenCompose(nothing -> stranded.reportAsUncaughtAside());
-    }
-
-    private synchronized void beginClosing() {
-        if (closed) return;
+    synchronized CompletableFuture<Void> closeAsync() {
+        if (closed) return gone.copy();
         closed = true;
         rejoined.complete(null);
-        closeProgram(current.connection);
-        if (isSeeking && !wantsSuccessor()) end();
-        if (!current.connection.hasOwnLoop()) return;
-        if (exitHook != null) {
-            var unused = gone.thenRun(exitHook::remove);
-        }
-        DeletedClusters.watch(current.engine().cluster(), gone, this::stopWaiting);
-        var unused = gone.copy()
-                .orTimeout(ChannelTable.PATIENT_CLOSE_NS, TimeUnit.NANOSECONDS)
-                .whenComplete((nothing, tooLong) -> reviewLateClose());
-    }
-
-    private void closeProgram(Connection connection) {
-        if (stranded.isHeard()) connection.engine.post(connection.engine.program::expectCallerOfClose);
-        var unused = connection.closeAsync();
-    }
-
-    private synchronized void reviewLateClose() {
-        if (gone.isDone() || isOutOfTime) return;
-        // Somebody may yet call close, as from a shutdown hook, and a program that has stopped drops what is posted.
-        EACH_SECOND.execute(this::reviewLateClose);
-        Connection connection = current.connection;
-        if (isSeeking)
-            holdOutFor(orphans.stream().filter(StrandedMessage::isInHand).toList());
-        else connection.engine.post(() -> countInHand(connection));
-    }
-
-    /** On that connection's loop, so that no take is answered between the count and the stop. */
-    private synchronized void countInHand(Connection connection) {
-        if (connection != current.connection || isSeeking || isOutOfTime || gone.isDone()) return;
-        holdOutFor(connection.engine.program.messagesInHand());
-        if (isOutOfTime) connection.engine.program.close(Engine.STOPPED, () -> {});
-    }
-
-    /** A handler of uncaught exceptions may only log them, and not even a caller can be given what they point to. */
-    private void holdOutFor(List<StrandedMessage> inHand) {
-        if (inHand.isEmpty() || (stranded.isHeard() && inHand.stream().noneMatch(StrandedMessage::pointsToObjects))) {
-            stopWaiting();
-            return;
-        }
-        if (!hasWarned)
-            LOG.warn(
-                    "the client can't close until it has put back messages that it took for nobody: {} in hand."
-                            + " It will go on trying. To kill it may lose them",
-                    inHand.size());
-        hasWarned = true;
-        try {
-            stopIfShutOut();
-        } catch (RuntimeException e) {
-            LOG.debug("could not ask the nodes whose they are", e);
-        }
-    }
-
-    /** It asks on connections of its own, since another cluster hangs up on the program's key before it has answered. */
-    private void stopIfShutOut() {
-        Topology known = current.engine().topology();
-        if (probe == null) {
-            Connection opened = Connection.open(options.toRejoin(known), Link.Role.PROGRAM);
-            probe = opened;
-            var unused = gone.thenCompose(nothing -> opened.closeAsync());
-        }
-        List<String> nodes = known.nodes.stream().map(Node::address).toList();
-        ProgramProtocol asker = probe.engine.program;
-        probe.engine.post(() -> {
-            if (asker.isShutOutBy(nodes)) stopWaiting();
-            else nodes.forEach(asker::askForMap);
-        });
-    }
-
-    /** However many programs it has taken, a close has only so long. */
-    private synchronized void stopWaiting() {
-        isOutOfTime = true;
+        var unused = current.connection.closeAsync();
         if (isSeeking) end();
-        else current.connection.stopWaiting();
+        if (exitHook != null) unused = gone.thenRun(exitHook::remove);
+        return gone.copy();
     }
 }

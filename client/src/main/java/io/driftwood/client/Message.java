@@ -1,19 +1,36 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.HeldMessage;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What was taken from a channel. Its references belong to the scope that received it. */
+/** What was received from a channel. Its references belong to the scope that received it. */
 public final class Message {
     private final View body;
+    private final int attempt;
 
-    Message(View body) {
-        this.body = body;
+    Message(HandleOwner owner, HeldMessage held) {
+        body = new View(owner, Refs.NULL, 0, held.image(), 0, ReadPath.NONE);
+        attempt = held.acknowledgement().attempt();
     }
 
-    /** All its fields, if it was sent as a {@link Draft}. It is no longer an object, so it has no handle. */
+    /**
+     * Whether it has been leased before, so that some program may have begun or even finished its work. That program may also
+     * never have seen it, as when a receive was cancelled. A message that is no repeat has been given to nobody else.
+     */
+    public boolean isRepeat() {
+        return attempt != 1;
+    }
+
+    /** How often it has been leased, this time included. One that keeps coming back may be best put aside. */
+    public int attempt() {
+        return attempt;
+    }
+
+    /** All its fields, if it was sent as a {@link Draft}. It has no handle of its own. */
     public View view() {
         return body;
     }

@@ -75,14 +75,6 @@ public final class Operator implements AutoCloseable {
         return askAsync(AdminCommand.COLLECT).thenAccept(answer -> {});
     }
 
-    /**
-     * For code that runs a cluster and is about to delete it. No client in this JVM will then wait, as it closes, to put
-     * messages back there. It changes nothing in the cluster, and does nothing if this operator has never reached that.
-     */
-    public void announceDeletion() {
-        DeletedClusters.add(engine.cluster());
-    }
-
     /** Any command. Its answer is as {@link AdminCommand} says, which for most is UTF-8 text. */
     public byte[] ask(AdminCommand command, String... arguments) {
         engine.checkMayBlock();

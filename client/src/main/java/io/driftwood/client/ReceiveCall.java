@@ -1,119 +1,159 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.HeldMessage;
+import io.driftwood.client.internal.channels.HeldMessages;
+import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
-import io.driftwood.client.internal.channels.StrandedMessage;
-import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One receive. However it ends, a message that was taken for it reaches its caller, or is handed back to the program (T2). */
-final class ReceiveCall<T> implements Receive {
-    /** A refusal may come at once, if the client is overloaded. */
-    private static final long RETRY_NS = 50_000_000;
+/** One call that waits on a channel. It only leases, so it can be given up at any moment, and its outcome is never unknown (T2). */
+abstract class ReceiveCall<R> implements Receive {
+    final CallFuture<R> promise = new CallFuture<>();
+    final HandleOwner owner;
+    final Engine engine;
+    final HeldMessages held;
 
-    final CallFuture<Optional<T>> promise = new CallFuture<>();
-    private final HandleOwner owner;
-    private final Engine engine;
-    private final Ref channel;
-    private final Function<Message, CompletableFuture<T>> readRest;
-
-    ReceiveCall(HandleOwner owner, Ref channel, Function<Message, CompletableFuture<T>> readRest) {
+    private ReceiveCall(HandleOwner owner) {
         this.owner = owner;
         this.engine = owner.engine;
-        this.channel = channel;
-        this.readRest = readRest;
+        this.held = engine.program.heldMessages();
     }
 
-    /** On the loop. */
-    void start(long untilNs, long timeoutNs) {
-        engine.program.receive(channel.id, channel.owner.rootSet, owner.rootSet, untilNs, timeoutNs, this);
+    /** @param timeoutNs how long the shard may take to answer, after the wait */
+    final CallFuture<R> start(Ref channel, LeaseTerms terms, long waitNs, long timeoutNs) {
+        engine.checkOwns(channel);
+        long untilNs = engine.deadline(waitNs);
+        engine.start(
+                () -> {
+                    if (channel.owner.rootSet.isReleased()) failed(HandleOwner.CLOSED);
+                    else engine.program.receive(terms, owner.rootSet, untilNs, timeoutNs, this);
+                },
+                promise);
+        return promise;
     }
 
-    /** An interrupt ends the wait for a message, but not for a take that has left. If that brings one, the interrupt is kept for later. */
-    Optional<T> await() throws InterruptedException {
-        Waiter.awaitAlone(promise, this::callOff);
+    /** An interrupt cancels the call. If a message has come first, that is returned, and the interrupt is kept for later. */
+    static <R> R await(Engine engine, CompletableFuture<R> call) throws InterruptedException {
+        Waiter.awaitAlone(call, () -> call.cancel(false));
+        if (call.isCancelled() && Thread.interrupted()) throw new InterruptedException();
+        return engine.await(call);
+    }
+
+    /** For a transaction's body, which cannot throw an interrupt. It gets nothing, and its thread stays interrupted. */
+    static <T> Optional<T> awaitKeepingInterrupt(Engine engine, Supplier<CompletableFuture<Optional<T>>> call) {
+        if (Thread.currentThread().isInterrupted()) return Optional.empty();
         try {
-            Optional<T> result = engine.await(promise);
-            if (result.isEmpty() && Thread.interrupted()) throw new InterruptedException();
-            return result;
-        } catch (DriftwoodException e) {
-            if (!e.mayHaveTakenEffect() && Thread.interrupted()) throw new InterruptedException();
-            throw e;
-        }
-    }
-
-    void callOff() {
-        engine.post(() -> engine.program.callOff(channel.id, this));
-    }
-
-    @Override
-    public boolean done(@Nullable TakenMessage taken) {
-        if (taken == null) return promise.done(Optional.empty());
-        Message message = new Message(new View(owner, Refs.NULL, 0, taken.image(), 0, ReadPath.NONE));
-        CompletableFuture<T> whole = read(message);
-        if (whole.isDone() && !whole.isCompletedExceptionally()) return give(whole.join());
-        taken.borrow(this);
-        follow(whole, taken, message);
-        return true;
-    }
-
-    private CompletableFuture<T> read(Message message) {
-        try {
-            return readRest.apply(message).thenApply(Objects::requireNonNull);
-        } catch (RuntimeException | Error e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    private void follow(CompletableFuture<T> whole, TakenMessage taken, Message message) {
-        var unused = whole.whenComplete((value, failure) -> engine.post(() -> {
-            if (failure == null) taken.settle(this, give(value));
-            else notRead(taken, message, failure instanceof CompletionException ? failure.getCause() : failure);
-        }));
-    }
-
-    private boolean give(T value) {
-        return !hasGivenUp() && promise.done(Optional.of(value));
-    }
-
-    private void notRead(TakenMessage taken, Message message, @Nullable Throwable why) {
-        if (hasGivenUp()) {
-            taken.settle(this, false);
-        } else if (why instanceof RefusedException) {
-            // A refusal would say that the message was still in the channel.
-            promise.overdue("a message was taken, but the rest of it has yet to be read: " + why.getMessage());
-            engine.loop.schedule(RETRY_NS, () -> follow(read(message), taken, message));
-        } else {
-            taken.settle(this, promise.fail(new UnreadableMessageException(message, why)));
+            return await(engine, call.get());
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
         }
     }
 
     @Override
-    public boolean endWith(CallFailure failure) {
-        return promise.fail(CallFuture.exception(failure));
+    public final void failed(CallFailure failure) {
+        promise.failed(new CallFailure(failure.kind(), failure.message()));
     }
 
     @Override
-    public boolean endWith(List<StrandedMessage> messages) {
-        return promise.fail(StrandedMessages.exception(engine, messages));
-    }
-
-    @Override
-    public void overdue(String why) {
-        promise.overdue(why);
-    }
-
-    @Override
-    public boolean hasGivenUp() {
+    public final boolean hasGivenUp() {
         // A message's handles would be void.
         if (owner.isClosed()) promise.failed(HandleOwner.CLOSED);
         return promise.hasGivenUp();
+    }
+
+    /** It leaves the leases to its caller, and they last no longer than its scope. */
+    static final class Leasing<R> extends ReceiveCall<R> {
+        private final Function<List<HeldMessage>, R> result;
+
+        Leasing(HandleOwner owner, Function<List<HeldMessage>, R> result) {
+            super(owner);
+            this.result = result;
+        }
+
+        @Override
+        public void take(List<HeldMessage> messages) {
+            // An acknowledgement names the channel, and may be tried even after the lease has been released.
+            if (!messages.isEmpty())
+                engine.program.hold(owner.rootSet, messages.get(0).terms().channel());
+            for (HeldMessage message : messages) held.keep(message, owner.rootSet, why -> false);
+            promise.whenDone((value, failure) -> {
+                if (failure != null) engine.post(() -> messages.forEach(held::letGo));
+            });
+            promise.done(result.apply(messages));
+        }
+    }
+
+    /**
+     * A plain receive. A cancel can win the race for its future until the last moment, so only the way in which that has
+     * completed decides whether the message is acknowledged or released.
+     */
+    static final class Acknowledging<T> extends ReceiveCall<Optional<T>> implements HeldMessages.Recipient {
+        private final Function<Message, CompletableFuture<T>> readRest;
+
+        /** What its caller was given, if that has the message in it: its result, or an {@link UnreadableMessageException}. */
+        private volatile @Nullable Object offered;
+
+        Acknowledging(HandleOwner owner, Function<Message, CompletableFuture<T>> readRest) {
+            super(owner);
+            this.readRest = readRest;
+        }
+
+        @Override
+        public void take(List<HeldMessage> messages) {
+            if (messages.isEmpty()) {
+                promise.done(Optional.empty());
+                return;
+            }
+            HeldMessage leased = messages.get(0);
+            held.keep(leased, owner.rootSet, this);
+            promise.whenDone((value, failure) -> engine.post(() -> held.letGo(leased)));
+            // The function is the application's, so it runs as any other callback does.
+            CallFuture<Message> arrived = new CallFuture<>();
+            arrived.whenDone((message, never) -> {
+                var unused = read(message).handle((value, failure) -> offer(message, value, failure));
+            });
+            arrived.done(new Message(owner, leased));
+        }
+
+        private CompletableFuture<T> read(Message message) {
+            try {
+                return readRest.apply(message).thenApply(Objects::requireNonNull);
+            } catch (RuntimeException | Error e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        private boolean offer(Message message, T value, @Nullable Throwable wrapped) {
+            Throwable failure = wrapped instanceof CompletionException ? wrapped.getCause() : wrapped;
+            if (owner.isClosed()) return promise.completeExceptionally(CallFuture.exception(HandleOwner.CLOSED));
+            if (failure instanceof DriftwoodException ofACall && ofACall.saysNothingOfTheData())
+                return promise.completeExceptionally(ofACall);
+            if (wrapped == null) {
+                Optional<T> result = Optional.of(value);
+                offered = result;
+                return promise.complete(result);
+            }
+            var unreadable = new UnreadableMessageException(message, failure);
+            offered = unreadable;
+            return promise.completeExceptionally(unreadable);
+        }
+
+        @Override
+        public boolean endAndTellIfReceived(CallFailure why) {
+            if (!promise.isDone()) failed(why);
+            // A caller can also complete the future itself, as a timeout does.
+            return promise.isDone()
+                    && promise.handle((value, failure) -> offered != null && (value == offered || failure == offered))
+                            .join();
+        }
     }
 }

@@ -13,4 +13,9 @@ public final class Roots {
                     + "' is reserved: it says what type each object has, and only Schema.declare changes it");
         return name;
     }
+
+    static BadArgumentException rootIsSet(String name) {
+        return new BadArgumentException("the root '" + name + "' is set already, and what hangs from it would be lost."
+                + " Use getRoot to find that, or replaceRoot to let it go");
+    }
 }

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>These calls block, in a way that suits virtual threads; {@link #async} has the same as futures. Each is
  * linearizable, and ends by its deadline in one of three ways: done; a {@link RefusedException}, with no effect; or,
- * for a write, an {@link OutcomeUnknownException}. Since the wait is bounded, only {@link #receive} heeds interrupts.
+ * for a write, an {@link OutcomeUnknownException}. Since the wait is bounded, only {@link #receive} and {@link #lease} heed interrupts.
  */
 public final class Scope implements AutoCloseable {
     private final HandleOwner owner;
@@ -271,13 +272,11 @@ public final class Scope implements AutoCloseable {
     }
 
     /**
-     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. After an {@link
-     * OutcomeUnknownException}, the message, if any, is in the exception's outcome.
+     * Gives the next message, or nothing if none comes in time. The message is acknowledged as soon as it has been returned, so
+     * it comes again, as a {@link Message#isRepeat repeat}, only if this program dies or expires in that moment. If it dies later,
+     * it has had the message. For work that must outlive its worker, use {@link Transaction#receive} or {@link #lease}.
      *
-     * <p>An interrupt waits up to a second for a take that has left already. If that brings a message, it is returned, and
-     * the thread stays interrupted. One that arrives later, or for a receive that was cancelled or whose scope has closed, is
-     * kept for this program's next receive. It soon goes back to the head of the channel, so that it does not die with
-     * the program. Another program may then take it, which is the known issue put-back-order.
+     * <p>A receive that fails, or is interrupted or cancelled, leaves its message in the channel. Its outcome is never unknown.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
         return receive(channel, timeout, CompletableFuture::completedFuture);
@@ -285,14 +284,39 @@ public final class Scope implements AutoCloseable {
 
     /**
      * The same, for a message that is of no use until more has been read, as a record's lists must be. It counts as received
-     * only once the function's future has completed. That runs on the client's loop, and again after a refusal.
+     * only once the function's future has completed. That runs on the client's loop. If it is refused, so is the receive.
      *
      * @throws UnreadableMessageException if the future fails in any other way
      */
     public <T> Optional<T> receive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest)
             throws InterruptedException {
         if (Thread.interrupted()) throw new InterruptedException();
-        return blocking().startReceive(channel, timeout, readRest).await();
+        return ReceiveCall.await(engine, blocking().receive(channel, timeout, readRest));
+    }
+
+    /**
+     * Leases the next message, or gives nothing if none comes in time. It stays in its channel until it is acknowledged, and is
+     * delivered again if that has not happened when the lease's time is up or this scope closes.
+     */
+    public Optional<LeasedMessage<Message>> lease(Ref channel, Duration leaseTime, Duration timeout)
+            throws InterruptedException {
+        return lease(channel, 1, leaseTime, timeout).stream().findFirst();
+    }
+
+    /** The same for up to so many messages, in order. It waits only for the first, and gives fewer if they are large. */
+    public List<LeasedMessage<Message>> lease(Ref channel, int most, Duration leaseTime, Duration timeout)
+            throws InterruptedException {
+        if (Thread.interrupted()) throw new InterruptedException();
+        return ReceiveCall.await(engine, blocking().lease(channel, most, leaseTime, timeout));
+    }
+
+    /**
+     * Removes leased messages from their channels, all of them or none.
+     *
+     * @throws LeaseEndedException if it is too late for any
+     */
+    public void acknowledge(Collection<? extends LeasedMessage<?>> leases) {
+        engine.await(blocking().acknowledge(leases));
     }
 
     /**

@@ -12,12 +12,12 @@ import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     private final HandleOwner owner;
     private final Engine engine;
-    private final long deadlineNs;
+    private final long firstDeadlineNs;
+    private final TransactionLeases leases;
     private final List<Access> reads = new ArrayList<>(2);
-    private final List<Access> writes = new ArrayList<>(2);
+    private final WriteSet writes = new WriteSet();
     /** By name, as the owner's {@link HandleOwner#created} is. An image is empty until it is defined. */
     private final List<ChangeSet.NewObject> created = new ArrayList<>();
     /** The new objects whose images no view shares, and so can be written in place. */
@@ -49,14 +50,11 @@ public final class Transaction {
     /** The latest reading of each mutable object. */
     private final Map<Long, View> seen = new HashMap<>(4);
 
-    /** Where the first so many writes are, by their objects. Most bodies never read after they write, so it is made when needed. */
-    private Map<Long, List<Integer>> writesByObject = Map.of();
-
     private Map<Object, Deferred> deferred = Map.of();
     private List<NamedRoot> dependsOn = List.of();
+    private TransactionLeases.@Nullable OfAttempt received;
     private final CallLock calls = new CallLock();
     private boolean isFlushed;
-    private int writesIndexed;
     /** The one reply that all its readings came in, and whether there were others after all. */
     private byte @Nullable [] snapshot;
 
@@ -65,10 +63,11 @@ public final class Transaction {
     private boolean mayOnlyRead;
     private boolean ended;
 
-    Transaction(HandleOwner owner, long deadlineNs) {
+    Transaction(HandleOwner owner, long deadlineNs, TransactionLeases leases) {
         this.owner = owner;
         this.engine = owner.engine;
-        this.deadlineNs = deadlineNs;
+        this.firstDeadlineNs = deadlineNs;
+        this.leases = leases;
     }
 
     public View read(Ref object) {
@@ -83,7 +82,7 @@ public final class Transaction {
     /** For reads that should overlap, and for the body of an asynchronous transaction. */
     public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
-        if (writes.isEmpty() && !isNew(object)) return readCommitted(object, path);
+        if (writes.all.isEmpty() && !isNew(object)) return readCommitted(object, path);
         return new Changes(Integer.MAX_VALUE, created).readAsync(object, path);
     }
 
@@ -91,13 +90,13 @@ public final class Transaction {
     public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
         checkRunning();
         unshown.clear();
-        Changes soFar = new Changes(writes.size(), List.copyOf(created));
+        Changes soFar = new Changes(writes.all.size(), List.copyOf(created));
         return soFar::readAsync;
     }
 
     /** The same for one object alone. It asks nothing of the cluster if the object is mutable, and this attempt has read it. */
     public synchronized CompletableFuture<View> recall(Ref object) {
-        Changes soFar = new Changes(writes.size(), created);
+        Changes soFar = new Changes(writes.all.size(), created);
         long id = idOf(object);
         View known = isNew(object) || seen.containsKey(id) ? soFar.changed(id, seen.get(id)) : null;
         return known != null ? CompletableFuture.completedFuture(known) : soFar.readAsync(object, ReadPath.NONE);
@@ -110,7 +109,7 @@ public final class Transaction {
 
     private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
         engine.checkOwns(object);
-        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs);
+        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs());
         engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise.thenQuietly(this::noteReadings);
     }
@@ -121,10 +120,10 @@ public final class Transaction {
      */
     public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, ReadPath path) {
         long id = idOf(object);
-        if (isNew(object) || !writesTo(id).isEmpty())
+        if (isNew(object) || writes.changes(id))
             return readAsync(object, ReadPath.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
-        boolean isUnchanged = writes.isEmpty();
-        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, deadlineNs);
+        boolean isUnchanged = writes.all.isEmpty();
+        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, deadlineNs());
         engine.start(CallListener.Kind.READ, read, read.promise);
         CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
@@ -146,13 +145,13 @@ public final class Transaction {
     public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable ReadPath path) {
         checkRunning();
         CompletableFuture<Lookup> found;
-        if (isNew(table) || !writesTo(table.id).isEmpty()) {
+        if (isNew(table) || writes.changes(table.id)) {
             found = readAsync(table, ReadPath.NONE).thenApply(view -> lookUpIn(view, key));
         } else {
             engine.checkOwns(table);
             byte[] copy = key.clone();
-            boolean isUnchanged = writes.isEmpty();
-            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, deadlineNs);
+            boolean isUnchanged = writes.all.isEmpty();
+            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, deadlineNs());
             engine.start(CallListener.Kind.READ, read, read.promise);
             found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
             if (isUnchanged) return found;
@@ -239,11 +238,8 @@ public final class Transaction {
                     unshown.clear(Refs.slot(id));
                     return new View(owner, id, 0, newImage(id), 0, ReadPath.NONE);
                 }
-                if (read == null || writesTo(id).isEmpty()) return read;
-                List<Access> own = writesTo(id).stream()
-                        .filter(at -> at < writeCount)
-                        .map(writes::get)
-                        .toList();
+                if (read == null || !writes.changes(id)) return read;
+                List<Access> own = writes.to(id, writeCount);
                 return new View(owner, id, read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
             }
         }
@@ -347,19 +343,7 @@ public final class Transaction {
             unshown.set(name);
             return;
         }
-        writes.add(write);
-    }
-
-    private List<Integer> writesTo(long object) {
-        for (; writesIndexed < writes.size(); writesIndexed++) {
-            if (writesByObject.isEmpty()) writesByObject = new HashMap<>();
-            Access write = writes.get(writesIndexed);
-            if (!write.needsHome())
-                writesByObject
-                        .computeIfAbsent(write.object(), id -> new ArrayList<>(2))
-                        .add(writesIndexed);
-        }
-        return writesByObject.getOrDefault(object, List.of());
+        writes.all.add(write);
     }
 
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
@@ -374,11 +358,44 @@ public final class Transaction {
         }
     }
 
-    /** Adds a message to a channel if the transaction commits. Its channels and named roots must be on one shard. */
+    /** Adds a message to a channel if the transaction commits. */
     public synchronized void send(Ref channel, Draft message) {
         checkRunning();
         engine.checkOwns(channel);
-        writes.add(new Access.Send(idOf(channel), create(message).id));
+        writes.all.add(new Access.Send(idOf(channel), create(message).id));
+    }
+
+    /**
+     * Gives the channel's next message, or nothing if none comes in time. The commit removes it from the channel, so the
+     * transaction's changes are made exactly once for it, whatever is killed. If the body runs again it gets the same message, and
+     * if it never commits the message is delivered again. The wait does not count against the deadline. An interrupt ends it with
+     * nothing, and is kept. That nothing came is not checked at the commit.
+     */
+    public Optional<Message> receive(Ref channel, Duration timeout) {
+        engine.checkMayBlock();
+        return ReceiveCall.awaitKeepingInterrupt(engine, () -> receiveAsync(channel, timeout));
+    }
+
+    public synchronized CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
+        return receivedFrom(channel).receive(channel, Options.nanos(timeout), timeLeftNs());
+    }
+
+    /** The commit removes a leased message from its channel. If the lease has ended, it fails with a {@link LeaseEndedException}. */
+    public synchronized void acknowledge(LeasedMessage<?> lease) {
+        receivedFrom(new Ref(lease.owner, lease.held.terms().channel())).acknowledge(lease);
+    }
+
+    private TransactionLeases.OfAttempt receivedFrom(Ref channel) {
+        engine.checkOwns(channel);
+        idOf(channel);
+        if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
+        if (received == null) received = leases.new OfAttempt(owner);
+        return received;
+    }
+
+    /** For a commit that has found a lease ended. */
+    synchronized boolean canLeaseAgain() {
+        return received != null && received.canLeaseAgain();
     }
 
     public @Nullable Ref getRoot(String name) {
@@ -388,11 +405,10 @@ public final class Transaction {
     public synchronized CompletableFuture<@Nullable Ref> getRootAsync(String name) {
         checkRunning();
         byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
-        for (int i = writes.size() - 1; i >= 0; i--) {
-            if (writes.get(i) instanceof Access.SetRoot set && Arrays.equals(set.name(), utf8)) {
-                keepBorrowed();
-                return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
-            }
+        Access.SetRoot set = writes.latestToRoot(utf8);
+        if (set != null) {
+            keepBorrowed();
+            return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
         }
         ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
         return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
@@ -410,7 +426,7 @@ public final class Transaction {
         Roots.checkNotReserved(name);
         if (value != null) {
             CompletableFuture<Void> check = getRootAsync(name).thenAccept(old -> {
-                if (old != null && !old.equals(value)) throw rootIsSet(name);
+                if (old != null && !old.equals(value)) throw Roots.rootIsSet(name);
             });
             if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
             deferred.put(check, () -> check);
@@ -418,15 +434,10 @@ public final class Transaction {
         replaceRoot(name, value);
     }
 
-    static BadArgumentException rootIsSet(String name) {
-        return new BadArgumentException("the root '" + name + "' is set already, and what hangs from it would be lost."
-                + " Use getRoot to find that, or replaceRoot to let it go");
-    }
-
     /** Sets a named root whatever it points to, without reading it. */
     public synchronized void replaceRoot(String name, @Nullable Ref value) {
         Roots.checkNotReserved(name);
-        writes.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
+        writes.all.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
     }
 
     /** As {@link Scope#keep}: a handle of this attempt's own, so that the other's scope may close before the commit. */
@@ -501,7 +512,11 @@ public final class Transaction {
     }
 
     private long timeLeftNs() {
-        return deadlineNs - engine.deadline(0);
+        return deadlineNs() - engine.deadline(0);
+    }
+
+    private long deadlineNs() {
+        return firstDeadlineNs + leases.waitedNs();
     }
 
     private boolean isNew(Ref object) {
@@ -538,15 +553,17 @@ public final class Transaction {
     synchronized @Nullable ChangeSet end(boolean keepsChanges) {
         // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
         if (ended) spansInstants |= snapshot != null;
+        boolean acknowledges = !ended && keepsChanges;
         ended = true;
-        if (keepsChanges && (!writes.isEmpty() || !created.isEmpty())) {
+        if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
+        if (keepsChanges && (!writes.all.isEmpty() || !created.isEmpty())) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
             for (ChangeSet.NewObject object : created) {
                 if (object.image().length == 0)
                     throw new BadArgumentException("the transaction declared an object and never defined it");
             }
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
-            return new ChangeSet(reads, writes, created);
+            return new ChangeSet(reads, writes.all, created);
         }
         if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), List.of());
         // X8. What came in one reply was all so at one instant, which is then the transaction's.
@@ -559,7 +576,7 @@ public final class Transaction {
     }
 
     synchronized boolean changesRoots() {
-        return writes.stream().anyMatch(Access.SetRoot.class::isInstance);
+        return writes.all.stream().anyMatch(Access.SetRoot.class::isInstance);
     }
 
     /** B9. It may be deleting what it has used, which a check afterwards would hold against it. But it commits on the roots' shard. */

@@ -18,7 +18,8 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private final HandleOwner scope;
     private final Engine engine;
-    private final long deadlineNs;
+    private final long firstDeadlineNs;
+    private final TransactionLeases leases;
     private final boolean retries;
 
     /** A quarter before the deadline. A commit that takes no locks spends the first half waiting at the full shard. */
@@ -37,15 +38,24 @@ final class TransactionRunner<T extends @Nullable Object> {
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
         this.engine = scope.engine;
-        this.deadlineNs = engine.deadline(timeoutNs);
+        this.firstDeadlineNs = engine.deadline(timeoutNs);
+        this.leases = new TransactionLeases(engine, timeoutNs);
         this.retries = retries;
-        seeksRoomUntilNs = deadlineNs - timeoutNs / 4;
+        seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
+    }
+
+    /** The transaction's own time, which stands still while it waits for a message. */
+    private long nowNs() {
+        return engine.deadline(0) - leases.waitedNs();
+    }
+
+    private long deadlineNs() {
+        return firstDeadlineNs + leases.waitedNs();
     }
 
     /** Every attempt's body runs on the caller's thread. */
     T run(Function<Transaction, T> body) {
         engine.checkMayBlock();
-        if (!engine.isListenedTo()) return runAttempts(body);
         CompletableFuture<Void> ended = new CompletableFuture<>();
         engine.report(CallListener.Kind.TRANSACTION, ended);
         try {
@@ -54,6 +64,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             ended.completeExceptionally(thrown);
             throw thrown;
         } finally {
+            leases.releaseAll();
             ended.complete(null);
         }
     }
@@ -93,12 +104,18 @@ final class TransactionRunner<T extends @Nullable Object> {
             CompletableFuture<T> outcome,
             CompletableFuture<T> last) {
         var unused = outcome.whenComplete((value, failure) -> {
-            if (last.isDone()) return;
-            if (failure == null) last.complete(value);
+            if (last.isDone() || failure == null) finish(last, value, failure);
             else if (failure instanceof ConflictException conflict) attemptAfter(awaitTurn(conflict), body, last);
             else if (seeksRoom) attemptAfter(awaitRoom(), body, last);
-            else last.completeExceptionally(failure);
+            else finish(last, null, failure);
         });
+    }
+
+    /** The releases are on their way before the caller can ask for another message. */
+    private void finish(CompletableFuture<T> last, @Nullable T value, @Nullable Throwable failure) {
+        leases.releaseAll();
+        if (failure == null) last.complete(value);
+        else last.completeExceptionally(failure);
     }
 
     private void attemptAfter(
@@ -107,7 +124,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             CompletableFuture<T> last) {
         wait.whenDone((none, tooLate) -> {
             if (tooLate != null) {
-                last.completeExceptionally(tooLate);
+                finish(last, null, tooLate);
                 return;
             }
             CompletableFuture<T> next = new CompletableFuture<>();
@@ -128,13 +145,13 @@ final class TransactionRunner<T extends @Nullable Object> {
     private boolean maySeekRoom(@Nullable Throwable failure) {
         boolean mayCome = failure instanceof ChannelFullException
                 || (failure instanceof HeapFullException && engine.topology().hasRoom);
-        return retries && mayCome && engine.deadline(roomPauseNs) - seeksRoomUntilNs < 0;
+        return retries && mayCome && nowNs() + roomPauseNs - seeksRoomUntilNs < 0;
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
-        if (contender == null) contender = engine.program.contender(deadlineNs);
+        if (contender == null) contender = engine.program.contender(deadlineNs());
         Contender loser = contender;
-        long tookNs = engine.deadline(0) - attemptStartNs;
+        long tookNs = Math.max(0, nowNs() - attemptStartNs);
         String why = String.valueOf(conflict.getMessage());
         CallFuture<Void> turn = new CallFuture<>();
         engine.start(() -> engine.program.awaitTurn(loser, wanted, tookNs, why, turn), turn);
@@ -143,7 +160,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
         seeksRoom = false;
-        attemptStartNs = engine.deadline(0);
+        attemptStartNs = nowNs();
         Attempt attempt = new Attempt(outcome);
         try {
             scope.checkOpen();
@@ -155,7 +172,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private final class Attempt {
         private final HandleOwner owner = scope.forAttempt();
-        private final Transaction tx = new Transaction(owner, deadlineNs);
+        private final Transaction tx = new Transaction(owner, firstDeadlineNs, leases);
         private final CompletableFuture<T> outcome;
 
         Attempt(CompletableFuture<T> outcome) {
@@ -187,7 +204,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         private void settleReadings(@Nullable T value, @Nullable Throwable thrown) {
             RootChecks roots = tx.rootChecks();
             if (roots == null) settle(outcome, value, thrown);
-            else roots.check(deadlineNs).whenDone((none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
+            else
+                roots.check(deadlineNs())
+                        .whenDone((none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
         }
 
         /** B9. The first check only spares most callers the doubt that the second would leave. */
@@ -197,7 +216,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 commit(changes).whenDone((none, failure) -> then.accept(failure));
                 return;
             }
-            roots.check(deadlineNs).whenDone((none, gone) -> {
+            roots.check(deadlineNs()).whenDone((none, gone) -> {
                 if (gone != null) then.accept(gone);
                 else commit(changes).whenDone((nothing, failure) -> confirm(roots, failure, then));
             });
@@ -206,15 +225,13 @@ final class TransactionRunner<T extends @Nullable Object> {
         private void confirm(RootChecks roots, @Nullable Throwable failure, Consumer<@Nullable Throwable> then) {
             if (tx.changesRoots()) then.accept(failure);
             else if (failure == null)
-                roots.<Void>confirm(null, deadlineNs).whenDone((none, doubt) -> then.accept(doubt));
+                roots.<Void>confirm(null, deadlineNs()).whenDone((none, doubt) -> then.accept(doubt));
             else
                 then.accept(failure instanceof OutcomeUnknownException unknown ? roots.confirmLater(unknown) : failure);
         }
 
         private boolean isFailureOfACall(@Nullable Throwable thrown) {
-            return thrown instanceof RefusedException
-                    || thrown instanceof ExpiredException
-                    || thrown instanceof ClosedException;
+            return thrown instanceof DriftwoodException ours && ours.saysNothingOfTheData();
         }
 
         private CallFuture<Void> commit(ChangeSet changes) {
@@ -226,7 +243,12 @@ final class TransactionRunner<T extends @Nullable Object> {
                         if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
                         else
                             engine.program.commit(
-                                    changes, owner.rootSet, contender, deadlineNs, owner.trace, committed.after(ids -> {
+                                    changes,
+                                    owner.rootSet,
+                                    contender,
+                                    deadlineNs(),
+                                    owner.trace,
+                                    committed.after(ids -> {
                                         owner.name(ids);
                                         return null;
                                     }));
@@ -242,6 +264,9 @@ final class TransactionRunner<T extends @Nullable Object> {
                 bodyEnded(null, failure);
             } else if (failure == null && changes.onlyReads()) {
                 settleReadings(value, thrown);
+            } else if (failure instanceof LeaseEndedException && tx.canLeaseAgain()) {
+                leases.releaseAll();
+                settle(outcome, null, new ConflictException(String.valueOf(failure.getMessage())));
             } else if (!(failure instanceof OutcomeUnknownException unknown)) {
                 seeksRoom = maySeekRoom(failure);
                 settle(outcome, value, failure != null ? failure : thrown);
@@ -257,7 +282,9 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         /** It is too late for another attempt. */
         private @Nullable Throwable asRefusal(@Nullable Throwable failure) {
-            return retries && failure instanceof ConflictException
+            boolean isLostRace = failure instanceof ConflictException
+                    || (failure instanceof LeaseEndedException && tx.canLeaseAgain());
+            return failure != null && retries && isLostRace
                     ? new RefusedException("the transaction ran out of time: " + failure.getMessage())
                     : failure;
         }
@@ -270,6 +297,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             // After a conflict the claim stands, and so keeps its place.
             if (contender != null && !(failure instanceof ConflictException))
                 engine.start(contender::withdraw, new CallFuture<>());
+            if (!retries) leases.releaseAll();
             if (failure == null) {
                 scope.adopt(owner);
                 tx.committed();

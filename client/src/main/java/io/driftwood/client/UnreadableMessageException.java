@@ -3,8 +3,9 @@ package io.driftwood.client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message was taken, and could not be made into the type that was asked for. A newer program may have sent it. It has
- * left its channel, and is in this exception: to pass it on, send its {@link Message#asDraft draft}.
+ * A message could not be made into the type that was asked for. A newer program may have sent it. It is in this exception: to
+ * pass it on, send its {@link Message#asDraft draft}. A plain receive has acknowledged it. A lease has not, and a transaction
+ * does only if its body catches this and commits.
  */
 public final class UnreadableMessageException extends WrongTypeException {
     private static final long serialVersionUID = 1;
@@ -12,7 +13,12 @@ public final class UnreadableMessageException extends WrongTypeException {
     private final transient Message taken;
 
     public UnreadableMessageException(Message taken, @Nullable Throwable cause) {
-        super("a message was taken, and cannot be read: " + cause, true);
+        this(taken, cause, true);
+    }
+
+    /** @param hasLeftChannel whether the call that throws this has acknowledged the message */
+    public UnreadableMessageException(Message taken, @Nullable Throwable cause, boolean hasLeftChannel) {
+        super("a message was received, and cannot be read: " + cause, hasLeftChannel);
         this.taken = taken;
         initCause(cause);
     }

@@ -137,7 +137,7 @@ final class Stage implements Loop {
         return image.i32(0);
     }
 
-    /** The result of FOLLOW or TAKE. */
+    /** The result of FOLLOW. */
     static Writer found(long ref, Writer image) {
         return new Writer().i64(ref).bool(true).raw(image.array(), 0, image.length());
     }

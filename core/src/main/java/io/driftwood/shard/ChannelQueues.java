@@ -1,36 +1,69 @@
 package io.driftwood.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.LeaseTable.CellLease;
+import io.driftwood.shard.LockTable.ChannelLock;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * T2. A channel is a linked queue of ordinary objects, so a message in flight is an ordinary edge and the collector
- * needs no rule for it.
+ * T2. A channel is a linked queue of ordinary objects, and a message stays in it until it is acknowledged. So a message
+ * is an ordinary edge all the way, and the collector needs no rule for it.
  *
- * <p>Only this class can touch the queue. Its cells have a type of the runtime's, and so has a message for as long as it
- * waits, which makes every other operation refuse them, however it came by their references.
+ * <ol>
+ *   <li>To <b>send</b> links a cell at the tail. Cells never change places.
+ *   <li>To <b>lease</b> finds the first cell that has no lease, raises its attempt, and shows the program the message.
+ *   <li>To <b>acknowledge</b> unlinks the cell. Only the holder can, and only by naming the cell's present attempt.
+ *   <li>A lease also ends by a release, by its holder's fence, or at its time. The cell is still where it was, so its message is
+ *       leased again before any that has not been delivered, and its attempt says that it is a repeat.
+ *   <li>A transaction whose home is elsewhere <b>prepares</b> a send or an acknowledgement (X5): it makes every check and the
+ *       new cell, and takes a lock. The queue changes only at the decision, which then cannot fail.
+ * </ol>
+ *
+ * <p>Only this class can touch the queue. Its cells and messages have types of the runtime's, which makes every other
+ * operation refuse them, however it came by their references.
  */
 final class ChannelQueues {
-    // A channel's references, and its longs.
+    // A channel's references, and its longs. The length counts only the messages that have no lease.
     private static final int FIRST = 0;
     private static final int LAST = 1;
     private static final int LENGTH = 0;
     private static final int CAPACITY = 1;
 
-    // A cell's.
+    // A cell's. Its one long is {@code | attempt: 32 | the message's type: 32 |}.
     private static final int NEXT = 0;
     private static final int MESSAGE = 1;
-    private static final int MESSAGE_TYPE = 0;
+    private static final int STAMP = 0;
+    private static final long ONE_ATTEMPT = 1L << 32;
 
+    /** A batch ends before it passes this, so that its reply does not crowd out the program's others. */
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    private static final int LEASE_RESULT_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** About as many bytes can be copied in the time that it takes to pass one leased cell, and to record one lease. */
+    private static final int WORK_BYTES_PER_CELL = 32;
+
+    private static final int WORK_BYTES_PER_LEASE = 256;
+    private static final int LEASES_ENDED_PER_ENTRY = 256;
+
+    final LeaseTable leases = new LeaseTable();
     private final Heap heap;
     private final Mutator mutator;
+    private final LockTable locks;
 
-    ChannelQueues(Heap heap, Mutator mutator) {
+    ChannelQueues(Heap heap, Mutator mutator, LockTable locks) {
         this.heap = heap;
         this.mutator = mutator;
+        this.locks = locks;
     }
 
     void open(long blank, int capacity) {
@@ -40,26 +73,20 @@ final class ChannelQueues {
 
     void send(long ref, long message) {
         int channel = channel(ref);
+        // X7: senders wait for a prepared send, or the queue's order could differ from that of the commits.
+        locks.checkReadable(ref);
         int body = body(message);
-        long length = heap.getLong(channel, LENGTH);
         long capacity = heap.getLong(channel, CAPACITY);
-        if (length >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
-        long newLast = cellFor(body);
-        if (length == 0) mutator.setRef(channel, FIRST, newLast);
-        else mutator.setRef(part(channel, LAST), NEXT, newLast);
-        mutator.setRef(channel, LAST, newLast);
-        mutator.setLong(channel, LENGTH, length + 1);
+        if (heap.getLong(channel, LENGTH) + locks.preparedSends(ref) >= capacity)
+            throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
+        long cell = cellFor(body, 0);
+        if (locks.isPreparing()) locks.add(new ChannelLock(ChannelLock.Kind.SEND, ref, cell));
+        else link(channel, cell);
     }
 
-    /** Undoes a take. Senders may have used its room since, so this alone can pass the capacity. */
-    void putBack(long ref, long message) {
-        int channel = channel(ref);
-        long newFirst = cellFor(body(message));
-        long length = heap.getLong(channel, LENGTH);
-        if (length == 0) mutator.setRef(channel, LAST, newFirst);
-        else mutator.setRef(Refs.slot(newFirst), NEXT, heap.refAt(part(channel, FIRST)));
-        mutator.setRef(channel, FIRST, newFirst);
-        mutator.setLong(channel, LENGTH, length + 1);
+    /** For rebuilding a channel from stored data: adds a message that has had so many leases, even past the capacity. */
+    void append(long ref, long message, int attempts) {
+        link(channel(ref), cellFor(body(message), attempts));
     }
 
     private int body(long message) {
@@ -69,28 +96,154 @@ final class ChannelQueues {
         return body;
     }
 
-    private long cellFor(int body) {
+    private long cellFor(int body, int attempts) {
         long ref = mutator.create();
         int cell = mutator.fill(ref, ObjectLayout.CELL, 2, 1);
         mutator.setRef(cell, MESSAGE, heap.refAt(body));
-        mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
+        mutator.setLong(cell, STAMP, attempts * ONE_ATTEMPT + heap.type(body));
         mutator.setType(body, ObjectLayout.MESSAGE);
         return ref;
     }
 
-    /** Null if there is no message. */
-    long take(long ref) {
+    private void link(int channel, long cell) {
+        setAfter(channel, heap.getRef(channel, LAST), cell);
+        mutator.setRef(channel, LAST, cell);
+        addToLength(channel, 1);
+    }
+
+    /**
+     * Leases up to so many messages, and writes the results of LEASE.
+     *
+     * @param endMs by the shard's clock, or {@link LeaseTable#NO_END}
+     */
+    void lease(long ref, int most, int holder, long endMs, Results results) {
         int channel = channel(ref);
-        long length = heap.getLong(channel, LENGTH);
-        if (length == 0) return Refs.NULL;
-        int cell = part(channel, FIRST);
-        mutator.setType(part(cell, MESSAGE), (int) heap.getLong(cell, MESSAGE_TYPE));
-        mutator.setRef(channel, FIRST, heap.getRef(cell, NEXT));
-        if (length == 1) mutator.setRef(channel, LAST, Refs.NULL);
+        // X7: a prepared send may have been committed, and its program told so. Then the channel is not empty.
+        if (heap.getLong(channel, LENGTH) == 0) locks.checkReadable(ref);
+        Writer out = results.plain();
+        int countAt = out.reserve(Integer.BYTES);
+        int count = 0;
+        for (; count < most && heap.getLong(channel, LENGTH) > 0; count++) {
+            Limit limit = leases.limitReachedBy(holder);
+            if (limit != null && count == 0) throw RequestFailure.busy(limit);
+            long previous = lastLeasedAtHead(channel);
+            int cell = mutator.existing(after(channel, previous));
+            int body = mutator.existing(heap.getRef(cell, MESSAGE));
+            int bytes = LEASE_RESULT_BYTES + heap.imageBytes(body);
+            boolean fits = out.length() - countAt + bytes <= MAX_BATCH_BYTES && results.hasRoomFor(bytes);
+            if (count > 0 && (limit != null || !fits)) break;
+
+            mutator.charge(WORK_BYTES_PER_LEASE);
+            mutator.setLong(cell, STAMP, heap.getLong(cell, STAMP) + ONE_ATTEMPT);
+            replace(null, new CellLease(heap.refAt(cell), ref, previous, holder, endMs));
+            setCursor(ref, heap.refAt(cell));
+            addToLength(channel, -1);
+            show(cell, body, results);
+        }
+        Bytes.putI32(out.array(), countAt, count);
+    }
+
+    /** The cell before the first that has no lease, or null. */
+    private long lastLeasedAtHead(int channel) {
+        long last = leases.cursor(heap.refAt(channel));
+        for (long next = after(channel, last); leases.of(next) != null; next = after(channel, last)) {
+            mutator.charge(WORK_BYTES_PER_CELL);
+            last = next;
+        }
+        return last;
+    }
+
+    /** The message keeps the runtime's type in the heap, and is shown with its own. */
+    private void show(int cell, int body, Results results) {
+        Writer out = results.plain().i64(heap.refAt(cell)).i32(attempt(cell));
+        int at = out.length();
+        results.image(body);
+        Bytes.putI64(out.array(), at, ObjectLayout.withType(heap.header(body), typeOfMessageIn(cell)));
+    }
+
+    void acknowledge(long ref, long cell, int attempt, int program) {
+        channel(ref);
+        CellLease lease = heldLease(cell, attempt, program);
+        if (lease == null || lease.channel() != ref) throw new RequestFailure(Outcome.LEASE_ENDED);
+        if (locks.isLocked(cell)) throw locks.locked(cell);
+        if (locks.isPreparing()) locks.add(new ChannelLock(ChannelLock.Kind.ACKNOWLEDGE, ref, cell));
+        else unlink(lease);
+    }
+
+    /** It does nothing if that lease has ended already. */
+    void release(long cell, int attempt, int program) {
+        CellLease lease = heldLease(cell, attempt, program);
+        if (lease != null) end(lease);
+    }
+
+    /** The attempt tells a lease from a later one of the same program, which another of its threads may be working on. */
+    private @Nullable CellLease heldLease(long cell, int attempt, int program) {
+        CellLease lease = leases.of(cell);
+        if (lease == null || lease.holder() != program) return null;
+        // A lease keeps nothing alive, so its channel may have been collected.
+        return !heap.contains(cell) || attempt(Refs.slot(cell)) == attempt ? lease : null;
+    }
+
+    private void unlink(CellLease lease) {
+        int channel = channel(lease.channel());
+        int cell = mutator.existing(lease.cell());
+        long next = heap.getRef(cell, NEXT);
+        setAfter(channel, lease.previous(), next);
+        if (next == Refs.NULL) mutator.setRef(channel, LAST, lease.previous());
         // Or one exported cell (L4) would keep every later one from local collection.
         mutator.setRef(cell, NEXT, Refs.NULL);
-        mutator.setLong(channel, LENGTH, length - 1);
-        return heap.getRef(cell, MESSAGE);
+
+        CellLease following = leases.of(next);
+        if (following != null) replace(following, following.after(lease.previous()));
+        if (leases.cursor(lease.channel()) == lease.cell()) setCursor(lease.channel(), lease.previous());
+        replace(lease, null);
+    }
+
+    /** It changes no reference, so it needs no room, and cannot bring a channel that is garbage to a mark's notice. */
+    private void end(CellLease lease) {
+        // X5. The home may have committed the acknowledgement, whatever has become of its program since.
+        if (locks.isLocked(lease.cell())) {
+            replace(lease, lease.withoutHolder());
+            return;
+        }
+        replace(lease, null);
+        setCursor(lease.channel(), Refs.NULL);
+        if (heap.contains(lease.channel())) addToLength(Refs.slot(lease.channel()), 1);
+    }
+
+    /** Between requests, as are the next two. */
+    void fenced(ExpiredPrograms fence) {
+        for (CellLease lease : leases.heldByAnyOf(fence)) end(lease);
+        mutator.finish();
+    }
+
+    void endLeasesDueBy(long clockMs) {
+        for (int i = 0; i < LEASES_ENDED_PER_ENTRY; i++) {
+            CellLease lease = leases.nextToEnd();
+            if (lease == null || lease.endMs() >= clockMs) break;
+            end(lease);
+        }
+        mutator.finish();
+    }
+
+    /** Ends a prepared send or acknowledgement, whose lock has just been released. */
+    void decide(ChannelLock lock, boolean commits) {
+        try {
+            if (lock.kind() == ChannelLock.Kind.SEND) {
+                if (commits) link(channel(lock.channel()), lock.cell());
+            } else {
+                CellLease lease = requireNonNull(leases.of(lock.cell()), "T2: a lease outlasts its lock");
+                if (commits) unlink(lease);
+                // Otherwise the holder keeps its lease for the transaction's next attempt.
+                else if (lease.holder() == LeaseTable.NOBODY) end(lease);
+            }
+        } catch (RequestFailure partlySwept) {
+            // The lock has pinned the channel. So it was garbage before the prepare, which had forged its reference.
+            mutator.rollBack();
+            CellLease lease = leases.of(lock.cell());
+            if (lease != null) end(lease);
+        }
+        mutator.finish();
     }
 
     /** The image that programs are shown: the longs without the references. */
@@ -100,23 +253,53 @@ final class ChannelQueues {
     }
 
     int typeOfMessageIn(int cell) {
-        return (int) heap.getLong(cell, MESSAGE_TYPE);
+        return (int) heap.getLong(cell, STAMP);
     }
 
-    /** Whether there is anything to wait for: true only of a channel that is empty. */
+    /** Whether there is anything to wait for: true only of a channel with no message to lease. */
     boolean isEmpty(long ref) {
         int slot = Refs.slot(ref);
         return heap.contains(ref) && heap.type(slot) == ObjectLayout.CHANNEL && heap.getLong(slot, LENGTH) == 0;
     }
 
+    /** It heeds no lock on a channel, since a prepared send holds up only what depends on the tail. */
     private int channel(long ref) {
-        int slot = mutator.readable(ref);
-        if (heap.type(slot) != ObjectLayout.CHANNEL) throw new RequestFailure(Refs.format(ref) + " is not a channel");
-        return slot;
+        if (heap.contains(ref) && heap.type(Refs.slot(ref)) == ObjectLayout.CHANNEL) return Refs.slot(ref);
+        mutator.readable(ref);
+        throw new RequestFailure(Refs.format(ref) + " is not a channel");
     }
 
-    /** A channel that is garbage can have lost its parts already, and a forged reference can still name it. */
-    private int part(int holder, int field) {
-        return mutator.existing(heap.getRef(holder, field));
+    /** The cell after another, or after null the first. A channel that is garbage can have lost its cells already. */
+    private long after(int channel, long cell) {
+        return cell == Refs.NULL ? heap.getRef(channel, FIRST) : heap.getRef(mutator.existing(cell), NEXT);
+    }
+
+    private void setAfter(int channel, long cell, long next) {
+        if (cell == Refs.NULL) mutator.setRef(channel, FIRST, next);
+        else mutator.setRef(mutator.existing(cell), NEXT, next);
+    }
+
+    private int attempt(int cell) {
+        return (int) (heap.getLong(cell, STAMP) >>> 32);
+    }
+
+    private void addToLength(int channel, int messages) {
+        mutator.setLong(channel, LENGTH, heap.getLong(channel, LENGTH) + messages);
+    }
+
+    private void replace(@Nullable CellLease old, @Nullable CellLease lease) {
+        swap(old, lease);
+        mutator.onRollback(() -> swap(lease, old));
+    }
+
+    private void swap(@Nullable CellLease old, @Nullable CellLease lease) {
+        if (old != null) leases.remove(old);
+        if (lease != null) leases.add(lease);
+    }
+
+    private void setCursor(long channel, long cell) {
+        long old = leases.cursor(channel);
+        leases.setCursor(channel, cell);
+        mutator.onRollback(() -> leases.setCursor(channel, old));
     }
 }

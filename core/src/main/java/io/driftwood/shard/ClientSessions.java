@@ -30,7 +30,6 @@ final class ClientSessions {
     private static final int MAX_IDLE_BYTES = 512 << 10;
 
     final ReplyQuota quota;
-    final LastReplies last = new LastReplies();
     private final Heap heap;
     private final Int2ObjectHashMap<ClientSession> byProgram = new Int2ObjectHashMap<>();
     private final Writer reply = new Writer();
@@ -95,12 +94,7 @@ final class ClientSessions {
     }
 
     void fenced(ExpiredPrograms fence) {
-        for (int program : programs()) {
-            if (!fence.excludes(program)) continue;
-            NativeQueue replies = byProgram.remove(program).replies;
-            quota.add(-replies.bytes());
-            last.add(program, replies);
-        }
+        for (int program : programs()) if (fence.excludes(program)) forget(byProgram.remove(program), Long.MAX_VALUE);
     }
 
     /** In order, since the table's own differs between members. */
@@ -138,7 +132,6 @@ final class ClientSessions {
             NativeQueue replies = open(program).replies;
             if (!replies.isEmpty()) all.add(program, replies.share());
         }
-        last.shareWith(all);
         return all;
     }
 
@@ -148,12 +141,11 @@ final class ClientSessions {
         long number = in.i64();
         int length = in.i32();
         int at = in.skip(length);
-        if (!last.restore(program, number, in.array(), at, length)) keep(open(program), number, in.array(), at, length);
+        keep(open(program), number, in.array(), at, length);
     }
 
     void close() {
         if (snapshot != null) snapshot.abandon();
         for (ClientSession session : byProgram.values()) forget(session, Long.MAX_VALUE);
-        last.close();
     }
 }

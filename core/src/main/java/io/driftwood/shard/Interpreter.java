@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
-import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
@@ -218,12 +217,11 @@ final class Interpreter {
             case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
             case EXPECT_TYPE -> expectType(readable(), in.u16());
             case EXPECT_IMAGE -> expectImage(readable());
-            case EXPECT_ROOT -> expect(state.pins.root(rootName()) == in.i64());
+            case EXPECT_ROOT -> expectRoot(rootName());
             case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
             case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
             case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readable(), in));
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
-            case GET_FATE -> getFate(in.i32(), in.i64(), in.i32());
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
                 results.plain().list(names, (name, out) -> out.string(name));
@@ -253,9 +251,10 @@ final class Interpreter {
                 state.channels.open(ref, in.i32());
                 results.ref(ref);
             }
-            case SEND -> state.channels.send(operands.target(in), operands.own(in));
-            case PUT_BACK -> putBack(operands.target(in));
-            case TAKE -> take(operands.target(in));
+            case SEND -> send(operands.target(in));
+            case LEASE -> lease(operands.target(in), in.u16(), in.i64());
+            case ACKNOWLEDGE -> state.channels.acknowledge(operands.target(in), in.i64(), in.i32(), program);
+            case RELEASE -> state.channels.release(in.i64(), in.i32(), program);
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
             case MIGRATE -> results.plain().i64(migrate(first, movable()));
@@ -329,6 +328,16 @@ final class Interpreter {
         expect(heap.type(slot) != ObjectLayout.CHANNEL && heap.hasImage(slot, in.array(), at, size));
     }
 
+    /** X8: at a participant, the root must stay as it is until the home has validated its own part. */
+    private void expectRoot(String name) {
+        expect(state.pins.root(name) == in.i64());
+        if (state.locks.isPreparing()) state.locks.add(new LockTable.Lock(keyOfRoot(name), Refs.NULL), 0);
+    }
+
+    private static long keyOfRoot(String name) {
+        return Refs.claimOnRoot(name.getBytes(UTF_8));
+    }
+
     private void expectType(int slot, int expected) {
         int type = heap.type(slot);
         if (type == expected) return;
@@ -351,27 +360,18 @@ final class Interpreter {
         return walker.passedOn;
     }
 
-    /** T2: others may have used the room that the take freed. */
-    private void putBack(long channel) {
-        mutator.withOverdraft(() -> {
-            long message = mutator.create();
-            operands.fill(Refs.slot(message), in);
-            state.channels.putBack(channel, message);
-        });
+    private void send(long channel) {
+        // X9: a plain send that keeps finding the tail locked claims it, so that the locks run out.
+        if (state.locks.isPreparing() && !ignoresClaims) state.claims.checkNoWriterWaits(channel);
+        state.channels.send(channel, operands.own(in));
     }
 
-    private void take(long channel) {
-        long message = state.channels.take(channel);
-        results.ref(message);
-        results.plain().bool(message != Refs.NULL);
-        if (message != Refs.NULL) results.image(Refs.slot(message));
-    }
-
-    private void getFate(int whose, long frame, int index) {
-        // T2: until the fence, the request may yet run. A successor brings that, unless the id has been given out
-        // twice.
-        if (!state.collector.isFenced(whose)) results.plain().code(Fate.FORGOTTEN);
-        else mutator.charge(state.sessions.last.writeFate(whose, frame, index, results.plain()));
+    private void lease(long channel, int most, long leaseMs) {
+        if (most > Limit.LEASE_BATCH.max()) throw new RequestFailure(Limit.LEASE_BATCH.exceededBy(most));
+        if (leaseMs < 0 || leaseMs > Limit.MESSAGE_LEASE_MS.max())
+            throw new RequestFailure(Limit.MESSAGE_LEASE_MS.exceededBy(leaseMs));
+        long endMs = leaseMs == 0 ? LeaseTable.NO_END : state.clockMs + leaseMs;
+        state.channels.lease(channel, most, program, endMs, results);
     }
 
     private void locate(long ref) {
@@ -451,7 +451,8 @@ final class Interpreter {
         long ref = operands.value(in);
         results.ref(old);
         if (!matches || ref == old) return;
-        if (!ignoresClaims) state.claims.checkUnclaimed(Refs.claimOnRoot(name.getBytes(UTF_8)));
+        state.locks.checkUnread(keyOfRoot(name));
+        if (!ignoresClaims) state.claims.checkUnclaimed(keyOfRoot(name));
         if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
             throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
         state.collector.barrier().onUnpin(old);

@@ -2,6 +2,8 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -31,6 +33,9 @@ final class LockTable {
     /** The ranks of each object's readers, in order. M4: one frame can meet thousands of readers, thousands of times. */
     private final Map<Long, List<Long>> readers = new HashMap<>();
 
+    /** For each channel whose tail is locked, how many messages its transaction is sending. */
+    private final Map<Long, Integer> sends = new HashMap<>();
+
     private int count;
     private int largeBytes;
     /** The transaction whose prepare is running, and which its own locks do not stop. */
@@ -43,11 +48,38 @@ final class LockTable {
         }
     }
 
+    /** T2: a send or an acknowledgement that takes effect at the decision. It pins its channel and its cell. */
+    record ChannelLock(Kind kind, long channel, long cell) {
+        enum Kind implements Coded {
+            SEND(0),
+            ACKNOWLEDGE(1);
+
+            private static final Codes<Kind> CODES = Codes.of(Kind.class);
+
+            private final int code;
+
+            Kind(int code) {
+                this.code = code;
+            }
+
+            @Override
+            public int code() {
+                return code;
+            }
+        }
+
+        /** A send locks the channel's tail. An acknowledgement locks only its own cell, so consumers don't wait for each other. */
+        long locked() {
+            return kind == Kind.SEND ? channel : cell;
+        }
+    }
+
     static final class Prepared {
         final TransactionId id;
         final int home;
         final int patienceMs;
         final List<Lock> locks = new ArrayList<>(2);
+        final List<ChannelLock> channelLocks = new ArrayList<>(0);
         private int largeBytes;
 
         /** Not replicated: the term whose leader has seen it, and when that leader is to ask for its decision. */
@@ -106,16 +138,40 @@ final class LockTable {
         prepared.put(id, running);
     }
 
+    /** Whether the request that is running is a prepare. */
+    boolean isPreparing() {
+        return running != null;
+    }
+
+    int preparedSends(long channel) {
+        return count == 0 ? 0 : sends.getOrDefault(channel, 0);
+    }
+
+    void add(ChannelLock lock) {
+        add(ownerOfOneMore(), lock);
+    }
+
+    private Prepared ownerOfOneMore() {
+        if (count == Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
+        return requireNonNull(running, "no prepare is running");
+    }
+
+    private void add(Prepared owner, ChannelLock lock) {
+        owner.channelLocks.add(lock);
+        writers.put(lock.locked(), owner);
+        if (lock.kind() == ChannelLock.Kind.SEND) sends.merge(lock.channel(), 1, Integer::sum);
+        count++;
+    }
+
     /** @param bytes the size of its before-image */
     void add(Lock lock, int bytes) {
-        if (running == null) throw new IllegalStateException("no prepare is running");
-        if (count == Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
+        Prepared owner = ownerOfOneMore();
         if (bytes > LARGE_BYTES) {
             // M4: one frame can decide all that is prepared, and is applied in one turn.
             if (largeBytes + bytes > Limit.LOCKED_BYTES.max()) throw RequestFailure.busy(Limit.LOCKED_BYTES);
-            addLargeBytes(running, bytes);
+            addLargeBytes(owner, bytes);
         }
-        add(running, lock);
+        add(owner, lock);
     }
 
     private void addLargeBytes(Prepared owner, int bytes) {
@@ -145,17 +201,22 @@ final class LockTable {
         running = null;
     }
 
-    /** Lets go of a transaction's locks, and returns them. It has none if it has been decided already. */
-    List<Lock> release(TransactionId id) {
+    /** Lets go of a transaction's locks, and returns it with them. Null if it has been decided already. */
+    @Nullable
+    Prepared release(TransactionId id) {
         Prepared owner = prepared.remove(id);
-        if (owner == null) return List.of();
+        if (owner == null) return null;
         for (Lock lock : owner.locks) {
             if (lock.isExclusive()) writers.remove(lock.object());
             else releaseShared(lock.object(), id.rank());
         }
-        count -= owner.locks.size();
+        for (ChannelLock lock : owner.channelLocks) {
+            writers.remove(lock.locked());
+            sends.remove(lock.locked());
+        }
+        count -= owner.locks.size() + owner.channelLocks.size();
         largeBytes -= owner.largeBytes;
-        return owner.locks;
+        return owner;
     }
 
     private void releaseShared(long ref, long rank) {
@@ -168,6 +229,10 @@ final class LockTable {
     void forEachPin(LongConsumer pin) {
         for (Prepared owner : prepared.values()) {
             for (Lock lock : owner.locks) if (lock.isExclusive()) pin.accept(lock.beforeImage());
+            for (ChannelLock lock : owner.channelLocks) {
+                pin.accept(lock.channel());
+                pin.accept(lock.cell());
+            }
         }
     }
 
@@ -177,6 +242,9 @@ final class LockTable {
             owner.id.write(out);
             out.u16(owner.home).u16(owner.patienceMs).i32(owner.largeBytes);
             out.list(owner.locks, (lock, to) -> to.i64(lock.object()).i64(lock.beforeImage()));
+            out.list(
+                    owner.channelLocks,
+                    (lock, to) -> to.code(lock.kind()).i64(lock.channel()).i64(lock.cell()));
         }
     }
 
@@ -186,6 +254,8 @@ final class LockTable {
             prepared.put(owner.id, owner);
             addLargeBytes(owner, in.i32());
             for (int more = in.count(16); more > 0; more--) add(owner, new Lock(in.i64(), in.i64()));
+            for (int more = in.count(17); more > 0; more--)
+                add(owner, new ChannelLock(ChannelLock.Kind.CODES.read(in), in.i64(), in.i64()));
         }
     }
 }

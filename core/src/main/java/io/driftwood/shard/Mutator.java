@@ -21,8 +21,8 @@ final class Mutator {
 
     private static final int WORK_BYTES_PER_UNDO = 16;
 
-    private static final int OVERDRAFT_PART = 16;
-    private static final long MAX_OVERDRAFT_BYTES = 16 << 20;
+    private static final int OVERDRAFT_PART = 32;
+    private static final long MAX_OVERDRAFT_BYTES = 8 << 20;
 
     private final Heap heap;
     private final ShardCollector collector;
@@ -59,20 +59,7 @@ final class Mutator {
 
     /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
     void withOverdraft(Runnable change) {
-        overdraw(mostOverdraftBytes(), change);
-    }
-
-    /** For a change that can wait. It leaves the other half to messages that go back, which could be lost (T2). */
-    void withHalfOverdraft(Runnable change) {
-        overdraw(mostOverdraftBytes() / 2, change);
-    }
-
-    private long mostOverdraftBytes() {
-        return Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
-    }
-
-    private void overdraw(long bytes, Runnable change) {
-        overdraftBytes = bytes;
+        overdraftBytes = Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
         try {
             change.run();
         } finally {

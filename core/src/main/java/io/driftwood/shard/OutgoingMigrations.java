@@ -152,7 +152,7 @@ final class OutgoingMigrations {
         if (move == null || move.stage != Move.Stage.SAVE) return;
         int slot = Refs.slot(move.object);
         try {
-            mutator.withHalfOverdraft(() -> move.copy = copyReferences(slot));
+            mutator.withOverdraft(() -> move.copy = copyReferences(slot));
         } catch (RequestFailure full) {
             mutator.rollBack();
             return;

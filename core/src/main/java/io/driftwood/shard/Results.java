@@ -75,6 +75,11 @@ final class Results {
         return (long) out.length() - requestAt + bytes <= MAX_BYTES;
     }
 
+    /** Whether so many more would be within the room that the reply has. */
+    boolean hasRoomFor(int bytes) {
+        return (long) out.length() + bytes <= roomEnd;
+    }
+
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
             throw new RequestFailure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));

@@ -297,7 +297,7 @@ public final class Shard implements StateMachine {
         return state.heap.freeSlotBytes()
                 + state.collector.cycleBytes()
                 + state.sessions.quota.allowedBytes()
-                + state.sessions.last.bytes()
+                + state.channels.leases.bytes()
                 + state.pins.bytes()
                 + state.outbox.bytes();
     }
@@ -389,6 +389,10 @@ public final class Shard implements StateMachine {
         for (Outbox.Queue queue : state.outbox.queues())
             Outbox.forEach(DeliveryKind.OBJECT, queue, body -> blanks.addLong(body.i64()));
         return blanks.toLongArray();
+    }
+
+    public int leasedMessages() {
+        return state.channels.leases.count();
     }
 
     public int undeliveredBytes() {

@@ -32,7 +32,7 @@ import org.agrona.collections.IntHashSet;
 
 /** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
 final class ShardLeader {
-    /** While there are tickets the clock goes into the log this often, so that a failover loses little of it. */
+    /** While there are tickets or timed leases the clock goes into the log this often, so that a failover loses little of it. */
     private static final long CLOCK_PERIOD_MS = 5_000;
 
     private static final int MAX_IDLE_BYTES = 64 << 10;
@@ -262,9 +262,12 @@ final class ShardLeader {
     }
 
     private void keepTime() {
-        Pins.Ticket next = state.pins.nextToEnd();
-        if (next == null) return;
-        long leftMs = Math.min(next.endMs() + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
+        Pins.Ticket ticket = state.pins.nextToEnd();
+        LeaseTable.CellLease lease = state.channels.leases.nextToEnd();
+        if (ticket == null && lease == null) return;
+        long endMs = Math.min(
+                ticket == null ? Long.MAX_VALUE : ticket.endMs(), lease == null ? Long.MAX_VALUE : lease.endMs());
+        long leftMs = Math.min(endMs + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
         if (leftMs <= 0) log.proposeClock();
         else alarm.ringWithin(leftMs * 1_000_000, loop.nanoTime());
     }

@@ -48,12 +48,12 @@ final class ShardState implements RootProvider {
         mutator = new Mutator(heap, collector, locks);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
-        channels = new ChannelQueues(heap, mutator);
+        channels = new ChannelQueues(heap, mutator, locks);
         outgoing = new OutgoingMigrations(heap, collector, mutator);
         incoming = new IncomingMigrations(heap, collector, mutator);
         outbox = new Outbox(collector);
         home = new TransactionHome(collector, mutator, outbox);
-        participant = new TransactionParticipant(heap, collector, mutator, locks);
+        participant = new TransactionParticipant(heap, collector, mutator, locks, channels);
     }
 
     void applyHeader(Reader entry) {
@@ -69,6 +69,7 @@ final class ShardState implements RootProvider {
         mutator.setLimit(limitBytes);
         sessions.quota.beginEntry(limitBytes, clockMs);
         claims.expire(clockMs);
+        channels.endLeasesDueBy(clockMs);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
             if (ticket == null || ticket.endMs() >= clockMs) break;
@@ -98,6 +99,7 @@ final class ShardState implements RootProvider {
     public void fenced(ExpiredPrograms fence) {
         sessions.fenced(fence);
         home.fenced(fence);
+        channels.fenced(fence);
     }
 
     @Override
@@ -120,7 +122,7 @@ final class ShardState implements RootProvider {
         claims.write(out.next());
         outbox.write(out.next());
         home.write(out.next());
-        sessions.last.write(out.next());
+        channels.leases.write(out.next());
         return out;
     }
 
@@ -139,6 +141,6 @@ final class ShardState implements RootProvider {
         claims.read(in);
         outbox.read(in);
         home.read(in);
-        sessions.last.read(in);
+        channels.leases.read(in);
     }
 }

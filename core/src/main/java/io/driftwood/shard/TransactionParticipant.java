@@ -25,12 +25,15 @@ final class TransactionParticipant {
     private final ShardCollector collector;
     private final Mutator mutator;
     private final LockTable locks;
+    private final ChannelQueues channels;
 
-    TransactionParticipant(Heap heap, ShardCollector collector, Mutator mutator, LockTable locks) {
+    TransactionParticipant(
+            Heap heap, ShardCollector collector, Mutator mutator, LockTable locks, ChannelQueues channels) {
         this.heap = heap;
         this.collector = collector;
         this.mutator = mutator;
         this.locks = locks;
+        this.channels = channels;
     }
 
     /** The rest of the request is this transaction's. */
@@ -40,14 +43,14 @@ final class TransactionParticipant {
     }
 
     void lock(long ref, LockMode mode) {
-        if (mode == LockMode.TO_UNLINK) mutator.withHalfOverdraft(() -> lock(ref, true));
+        if (mode == LockMode.TO_UNLINK) mutator.withOverdraft(() -> lock(ref, true));
         else lock(ref, mode == LockMode.EXCLUSIVE);
     }
 
     private void lock(long ref, boolean isExclusive) {
         int slot = mutator.readable(ref);
         if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE)
-            throw new RequestFailure("a channel can take part in a transaction only at its home shard");
+            throw new RequestFailure("a channel takes part in a transaction only by sending and acknowledging");
         // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
         if (isExclusive && locks.isLocked(ref)) throw locks.locked(ref);
@@ -57,7 +60,14 @@ final class TransactionParticipant {
 
     /** Ends a transaction, unless it has ended already. */
     void decide(TransactionId id, boolean commits) {
-        for (LockTable.Lock lock : locks.release(id)) {
+        LockTable.Prepared prepared = locks.release(id);
+        if (prepared == null) return;
+        for (LockTable.ChannelLock lock : prepared.channelLocks) {
+            channels.decide(lock, commits);
+            collector.barrier().onUnpin(lock.channel());
+            collector.barrier().onUnpin(lock.cell());
+        }
+        for (LockTable.Lock lock : prepared.locks) {
             if (!lock.isExclusive()) continue;
             int before = Refs.slot(lock.beforeImage());
             int slot = Refs.slot(lock.object());

@@ -193,6 +193,7 @@ final class FuzzRun implements ShardObserver {
         if (restore != null) restore.entries.add(Arrays.copyOfRange(entry, offset, offset + length));
         long clockMs = Math.max(model.state.clockMs, Bytes.i64(entry, offset + 1));
         model.state.clockMs = clockMs;
+        model.state.channels.endLeasesDueBy(clockMs);
         if (model.state.tickets.values().removeIf(ticket -> ticket.endMs() < clockMs)) noteGarbage();
     }
 

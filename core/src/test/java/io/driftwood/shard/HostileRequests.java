@@ -82,7 +82,7 @@ final class HostileRequests {
     }
 
     private void prepareFor(Op op) {
-        boolean needsChannel = op == Op.SEND || op == Op.PUT_BACK || op == Op.TAKE;
+        boolean needsChannel = op == Op.SEND || op == Op.LEASE || op == Op.ACKNOWLEDGE;
         if (needsChannel && Refs.isName(existing(type -> type == ObjectLayout.CHANNEL))) {
             add(Op.OPEN_CHANNEL);
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
@@ -109,7 +109,6 @@ final class HostileRequests {
             case CAS_BYTES -> () -> field().bytes(blob()).bytes(blob());
             case GET_ROOT -> this::rootName;
             case LIST_ROOTS -> () -> rootName().i32(number(5));
-            case GET_FATE -> () -> out.i32(number(2)).i64(number(4)).i32(number(4));
             case SWAP_ROOT -> () -> rootName().i64(value());
             case CAS_ROOT -> () -> rootName().i64(expected()).i64(value());
             case ALLOCATE -> () -> object(++allocated).write(out);
@@ -117,9 +116,9 @@ final class HostileRequests {
             case FILL -> this::fill;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
-            case PUT_BACK -> () -> object(allocated).write(channel());
             case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
-            case TAKE -> this::channel;
+            case LEASE -> () -> channel().u16(1 + number(3)).i64(random.nextBoolean() ? 0 : number(3000));
+            case ACKNOWLEDGE, RELEASE -> () -> lease(op == Op.ACKNOWLEDGE);
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));
             case MIGRATE -> () -> userObject().i64(home()).u16(peer());
@@ -237,6 +236,17 @@ final class HostileRequests {
     private Writer channel() {
         target = isWild() ? anyRef() : existing(type -> type == ObjectLayout.CHANNEL);
         return out.i64(target);
+    }
+
+    private void lease(boolean withChannel) {
+        var leases = List.copyOf(model.state.channels.leases.entrySet());
+        if (leases.isEmpty() || isWild()) {
+            (withChannel ? channel() : out).i64(anyRef()).i32(number(3));
+            return;
+        }
+        var lease = leases.get(random.nextInt(leases.size()));
+        if (withChannel) out.i64(isWild() ? anyRef() : lease.getValue().channel());
+        out.i64(lease.getKey()).i32(lease.getValue().attempt() - (random.nextInt(8) == 0 ? 1 : 0));
     }
 
     private void openChannel() {

@@ -6,6 +6,8 @@ import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
+import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +30,7 @@ final class ModelState {
     final TreeMap<Long, ModelObject> objects = new TreeMap<>();
     final TreeMap<String, Long> roots = new TreeMap<>();
     final TreeMap<Long, Pins.Ticket> tickets = new TreeMap<>();
-    private final TreeMap<Long, List<Queued>> queues = new TreeMap<>();
+    final ModelChannels channels = new ModelChannels(this);
 
     /** By the number of the move. */
     final TreeMap<Long, Departure> departing = new TreeMap<>();
@@ -45,14 +48,11 @@ final class ModelState {
     final List<Long> posted = new ArrayList<>();
 
     private final BitSet liveSlots = new BitSet();
-    boolean isPuttingBack;
     boolean isLockingToUnlink;
     private boolean isCallingOff;
     long departures;
     long clockMs;
     private long bytes;
-
-    record Queued(long cell, long message, ModelObject body) {}
 
     record Departure(long object, long home, Move.Stage stage) {}
 
@@ -99,7 +99,7 @@ final class ModelState {
         copy.roots.putAll(roots);
         copy.tickets.putAll(tickets);
         copy.claims.putAll(claims);
-        copy.queues.putAll(queues);
+        copy.channels.copyFrom(channels);
         copy.departing.putAll(departing);
         copy.failedMoves.putAll(failedMoves);
         copy.arriving.putAll(arriving);
@@ -145,17 +145,11 @@ final class ModelState {
     void free(long ref) {
         charge(-8 - cellBytes(get(ref)));
         objects.remove(ref);
-        queues.remove(ref);
         liveSlots.clear(Refs.slot(ref));
     }
 
     private void charge(int more) {
-        if (more > 0
-                && bytes + more
-                        > limitBytes
-                                + (isPuttingBack
-                                        ? limitBytes / 16
-                                        : isCallingOff || isLockingToUnlink ? limitBytes / 32 : 0))
+        if (more > 0 && bytes + more > limitBytes + (isCallingOff || isLockingToUnlink ? limitBytes / 32 : 0))
             throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }
@@ -212,29 +206,25 @@ final class ModelState {
     }
 
     void decide(long transaction, boolean commits) {
-        for (LockTable.Lock lock : prepared.getOrDefault(transaction, List.of())) {
+        List<LockTable.Lock> locks = prepared.getOrDefault(transaction, List.of());
+        prepared.remove(transaction);
+        for (LockTable.Lock lock : locks) {
+            if (channels.owns(lock)) {
+                channels.decide(lock, commits);
+                continue;
+            }
             if (!lock.isExclusive()) continue;
             ModelObject before = get(lock.beforeImage());
             if (!commits && objects.containsKey(lock.object()))
                 force(lock.object(), before.withType(get(lock.object()).type()));
             force(lock.beforeImage(), ModelObject.empty(ObjectLayout.BEFORE_IMAGE, 0, 0));
         }
-        prepared.remove(transaction);
     }
 
     /** As {@link #put}, for what cannot be refused. */
     void force(long ref, ModelObject object) {
         bytes += cellBytes(object) - cellBytes(get(ref));
         objects.put(ref, object);
-    }
-
-    List<Queued> queue(long channel) {
-        return queues.getOrDefault(channel, List.of());
-    }
-
-    long setQueue(long channel, List<Queued> queue) {
-        queues.put(channel, queue);
-        return put(channel, get(channel).withLong(0, queue.size()));
     }
 
     List<Long> pins() {
@@ -244,6 +234,7 @@ final class ModelState {
         pins.addAll(arriving.values());
         pins.addAll(posted);
         locks().filter(LockTable.Lock::isExclusive).forEach(lock -> pins.add(lock.beforeImage()));
+        locks().filter(channels::owns).forEach(lock -> pins.add(lock.object()));
         return pins;
     }
 
@@ -253,13 +244,31 @@ final class ModelState {
             long ref = grey.remove();
             if (!white.remove(ref)) continue;
             grey.addAll(get(ref).refs());
-            // A queue is linked, and one that has been garbage may have lost a link.
-            for (Queued queued : queue(ref)) {
-                if (!objects.containsKey(queued.cell)) break;
-                grey.addAll(List.of(queued.cell, queued.message));
-            }
+            grey.addAll(channels.partsOf(ref));
         }
         return white;
+    }
+
+    Writer claim(long number, long asked, int lifeMs, SortedMap<Long, Boolean> objects, Writer out) {
+        claims.remove(number);
+        long last = objects.keySet().stream()
+                .flatMap(object -> claimsOn(object).stream())
+                .mapToLong(ClaimTable.Claim::timestamp)
+                .max()
+                .orElse(0);
+        long timestamp = asked > 0 ? asked : Math.max(last, last + 1);
+        var claim =
+                new ClaimTable.Claim(new TransactionId(1, number), timestamp, clockMs + Math.min(lifeMs, 500), objects);
+        claims.put(number, claim);
+        int most = 0;
+        for (long object : objects.keySet()) {
+            List<ClaimTable.Claim> queue = claimsOn(object);
+            int turns = 0;
+            for (int i = 0; i < queue.indexOf(claim); i++)
+                if (queue.get(i).writes(object) || queue.get(i + 1).writes(object)) turns++;
+            most = Math.max(most, turns);
+        }
+        return out.i64(timestamp).i32(most);
     }
 
     List<ClaimTable.Claim> claimsOn(long object) {

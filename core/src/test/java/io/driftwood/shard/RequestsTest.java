@@ -2,7 +2,6 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.MessageType;
@@ -80,28 +79,10 @@ class RequestsTest {
                 List.of(ObjectLayout.header(ObjectLayout.CHANNEL, 0, 2, 0), 1L, 4L),
                 List.of(shown.i64(), shown.i64(), shown.i64()));
 
-        Reader taken = rig.results(new Writer().code(Op.TAKE).i64(channel));
-        assertEquals(message, taken.i64());
-        assertTrue(taken.bool());
+        Reader taken =
+                rig.results(new Writer().code(Op.LEASE).i64(channel).u16(1).i64(0));
+        assertEquals(List.of(1, cell, 1), List.of(taken.i32(), taken.i64(), taken.i32()));
         assertEquals(List.of(ObjectLayout.header(0, 1, 1, 0), Rig.REMOTE), List.of(taken.i64(), taken.i64()));
-    }
-
-    @Test
-    void t2AMessageGoesBackToAFullShardWhichPassesItsLimitOnlyByALittle() {
-        long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();
-        rig.setRoot(channel);
-        rig.setLimit(4096);
-        while (Outcome.read(rig.write(Rig.allocation(new Writer()))) == Outcome.OK) {}
-
-        Writer putBack = new Writer().code(Op.PUT_BACK).i64(channel);
-        putBack.i64(ObjectLayout.header(0, 0, 1, 0)).i64(7);
-        int back = 0;
-        while (back < 100 && Outcome.read(rig.write(putBack)) == Outcome.OK) back++;
-        assertTrue(back > 0 && back < 10, back + " went back");
-        assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(Rig.allocation(new Writer()))));
-        Reader taken = rig.results(new Writer().code(Op.TAKE).i64(channel));
-        taken.skip(8 + 1 + 8);
-        assertEquals(7, taken.i64());
     }
 
     /** R7: a program sends one to wait for a shard that its map lacked. */

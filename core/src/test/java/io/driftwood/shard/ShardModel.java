@@ -2,7 +2,6 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
@@ -20,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
 
 /**
  * What each operation means, as plainly as it can be said. A request runs on a copy of the whole {@link ModelState},
@@ -75,11 +73,7 @@ final class ShardModel {
                 completed.add(op);
             }
             require(named.size() == allocated);
-            for (LockTable.Lock lock : own) {
-                boolean isAwaited =
-                        state.claimsOn(lock.object()).stream().anyMatch(claim -> claim.writes(lock.object()));
-                require(ignoresClaims || !isAwaited, Outcome.CLAIMED);
-            }
+            for (LockTable.Lock lock : own) if (!state.channels.owns(lock)) requireUnawaited(lock.object());
             return new Reply(Outcome.OK, out);
         } catch (RequestFailure | MalformedException e) {
             state = before;
@@ -90,12 +84,6 @@ final class ShardModel {
         } finally {
             workBytes += out.length() + 32L * named.size();
         }
-    }
-
-    /** No program expires here, so there is none whose requests' fate is known. */
-    private Writer getFate() {
-        in.skip(Integer.BYTES + Long.BYTES + Integer.BYTES);
-        return out.code(Fate.FORGOTTEN);
     }
 
     /** A new operation does not compile until it has a meaning here, and operands in {@link HostileRequests}. */
@@ -113,7 +101,6 @@ final class ShardModel {
             case EXPECT_TYPE -> expectType(visible(), in.u16());
             case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
-            case GET_FATE -> getFate();
             case ALLOCATE -> out.i64(fill(make(allocated++)));
             case RESERVE -> reserve(in.u16());
             case FILL -> fill(existing(target()));
@@ -123,15 +110,16 @@ final class ShardModel {
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
             case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
-            case SEND -> send(target(), in.i64());
-            case PUT_BACK -> putBack(target());
-            case TAKE -> take(channel(target()));
+            case SEND -> send(target());
+            case LEASE -> lease(target(), in.u16(), in.i64());
+            case ACKNOWLEDGE -> acknowledge(target(), in.i64(), in.i32());
+            case RELEASE -> release(in.i64(), in.i32());
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
             case MIGRATE -> migrate(first, movable(), in.i64(), in.u16());
             case GET_MOVE -> out.code(state.outcomeOf(in.i64()));
             case EXPECT_IMAGE -> expectImage(visible(), ModelObject.read(in));
-            case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
+            case EXPECT_ROOT -> expectRoot(rootName());
             case GET_ENTRY -> getEntry(ModelTable.of(visible(), in));
             case EXPECT_ENTRY -> expect(ModelTable.of(visible(), in).value() == target());
             case EXPECT_ENTRY_FITS ->
@@ -142,7 +130,7 @@ final class ShardModel {
             case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
             case COMMIT -> commit(in.i64(), peer(in.u16()));
             case ABORT -> abort(first, in.i64());
-            case CLAIM -> claim(in.i64(), in.i64(), in.u16());
+            case CLAIM -> state.claim(in.i64(), in.i64(), in.u16(), ClaimTable.readObjects(in), out);
             case IGNORE_CLAIMS -> {
                 ignoresClaims = true;
                 yield true;
@@ -217,6 +205,14 @@ final class ShardModel {
                 .max()
                 .orElseThrow();
         throw new RequestFailure(Outcome.LOCKED, rank, ref);
+    }
+
+    private void requireNoLock(long ref) {
+        requireUnlocked(ref, state.locks().noneMatch(lock -> lock.object() == ref));
+    }
+
+    private void requireUnawaited(long ref) {
+        require(ignoresClaims || state.claimsOn(ref).stream().noneMatch(claim -> claim.writes(ref)), Outcome.CLAIMED);
     }
 
     private void checkSettled(long ref) {
@@ -431,10 +427,21 @@ final class ShardModel {
         }
     }
 
+    private Writer expectRoot(String name) {
+        expect(state.roots.getOrDefault(name, Refs.NULL) == in.i64());
+        if (completed.contains(Op.PREPARE)) own.add(new LockTable.Lock(keyOf(name), Refs.NULL));
+        return out;
+    }
+
+    private static long keyOf(String root) {
+        return Refs.claimOnRoot(root.getBytes(StandardCharsets.UTF_8));
+    }
+
     private Writer writeRoot(Op op, String name) {
         long old = state.roots.getOrDefault(name, Refs.NULL);
         boolean matches = op != Op.CAS_ROOT || target() == old;
         long value = value(in.i64());
+        if (matches && value != old) requireNoLock(keyOf(name));
         if (matches && value == Refs.NULL) state.roots.remove(name);
         else if (matches) state.roots.put(name, value);
         return out.i64(old);
@@ -447,46 +454,44 @@ final class ShardModel {
     }
 
     private long channel(long ref) {
-        require(state.get(readable(ref)).type() == ObjectLayout.CHANNEL);
+        boolean isChannel = state.objects.containsKey(ref) && state.get(ref).type() == ObjectLayout.CHANNEL;
+        if (!isChannel) readable(ref);
+        require(isChannel);
         return ref;
     }
 
-    private long send(long target, long name) {
+    private Writer send(long target) {
+        if (completed.contains(Op.PREPARE)) requireUnawaited(target);
+        long name = in.i64();
         require(Refs.isName(name) && name != Refs.FOUND);
-        return enqueue(target, target(name), false);
-    }
-
-    private long putBack(long target) {
-        state.isPuttingBack = true;
-        long channel = enqueue(target, fill(state.create()), true);
-        state.isPuttingBack = false;
-        return channel;
-    }
-
-    private long enqueue(long target, long message, boolean first) {
-        long channel = channel(target);
-        ModelObject body = state.get(message);
+        long message = target(name);
+        checkSettled(channel(target));
         checkSettled(message);
-        require(body.type() <= ObjectLayout.MAX_USER_TYPE);
-        var queue = new ArrayList<>(state.queue(channel));
-        long capacity = state.get(channel).longs().get(1);
-        if (!first && queue.size() >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
-        long cell = state.put(state.create(), ModelObject.empty(ObjectLayout.CELL, 2, 1));
-        if (!queue.isEmpty()) existing((first ? queue.getFirst() : queue.getLast()).cell());
-        state.put(message, body.withType(ObjectLayout.MESSAGE));
-        queue.add(first ? 0 : queue.size(), new ModelState.Queued(cell, message, body));
-        return state.setQueue(channel, queue);
+        require(state.get(message).type() <= ObjectLayout.MAX_USER_TYPE);
+        return commitOrHold(state.channels.beginSend(target, message));
     }
 
-    /** What comes out is what went in, whatever has been tried on it since. */
-    private boolean take(long channel) {
-        var queue = new ArrayList<>(state.queue(channel));
-        if (queue.isEmpty()) return show(Refs.NULL, true, List.of());
-        ModelState.Queued first = queue.removeFirst();
-        existing(first.cell());
-        state.put(existing(first.message()), first.body());
-        state.setQueue(channel, queue);
-        return show(first.message(), true, List.of());
+    private Writer lease(long target, int most, long leaseMs) {
+        require(most <= 4096 && leaseMs >= 0 && leaseMs <= 86_400_000);
+        if (state.channels.waiting(channel(target)) == 0) checkSettled(target);
+        return state.channels.lease(target, most, leaseMs == 0 ? Long.MAX_VALUE : state.clockMs + leaseMs, out);
+    }
+
+    private Writer acknowledge(long target, long cell, int attempt) {
+        LockTable.Lock lock = state.channels.beginAcknowledgement(channel(target), cell, attempt);
+        requireNoLock(cell);
+        return commitOrHold(lock);
+    }
+
+    private Writer release(long cell, int attempt) {
+        state.channels.release(cell, attempt);
+        return out;
+    }
+
+    private Writer commitOrHold(LockTable.Lock lock) {
+        if (completed.contains(Op.PREPARE)) own.add(lock);
+        else state.channels.commit(lock);
+        return out;
     }
 
     private Writer issueTicket(long ref, long number, long lifeMs) {
@@ -566,29 +571,6 @@ final class ShardModel {
         require(transaction > 0, Outcome.ABORTED);
         require(participant == Rig.OTHER_SHARD && state.committed.add(transaction));
         return out;
-    }
-
-    private Writer claim(long number, long asked, int lifeMs) {
-        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
-        state.claims.remove(number);
-        long last = objects.keySet().stream()
-                .flatMap(object -> state.claimsOn(object).stream())
-                .mapToLong(ClaimTable.Claim::timestamp)
-                .max()
-                .orElse(0);
-        long timestamp = asked > 0 ? asked : Math.max(last, last + 1);
-        var claim = new ClaimTable.Claim(
-                new TransactionId(1, number), timestamp, state.clockMs + Math.min(lifeMs, 500), objects);
-        state.claims.put(number, claim);
-        int most = 0;
-        for (long object : objects.keySet()) {
-            List<ClaimTable.Claim> queue = state.claimsOn(object);
-            int turns = 0;
-            for (int i = 0; i < queue.indexOf(claim); i++)
-                if (queue.get(i).writes(object) || queue.get(i + 1).writes(object)) turns++;
-            most = Math.max(most, turns);
-        }
-        return out.i64(timestamp).i32(most);
     }
 
     private Writer abort(boolean first, long transaction) {

@@ -222,16 +222,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     private synchronized void release() {
         if (!Files.exists(directory)) return;
-        try {
-            clients.forEach(Driftwood::close);
-        } finally {
-            // A client's close throws the messages that it could not put back.
-            stopAndDelete();
-        }
-    }
-
-    private void stopAndDelete() {
-        operator.announceDeletion();
+        clients.forEach(Driftwood::close);
         operator.close();
         nodes.forEach(EmbeddedNode::kill);
         ports.forEach(ReservedPort::release);

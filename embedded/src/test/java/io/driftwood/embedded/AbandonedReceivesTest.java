@@ -9,11 +9,11 @@ import io.driftwood.client.ClosedException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Message;
+import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
-import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.AdminCommand;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Promise 10, for a message that was taken for a receive that has been given up. */
+/** Promise 10, for a message that was leased for a receive that has been given up. */
 @WithDriftwood
 @Timeout(120)
 class AbandonedReceivesTest {
@@ -53,8 +53,8 @@ class AbandonedReceivesTest {
                 }));
     }
 
-    /** The same, and waits until the shard has it again. */
-    private static void abandonAndPutBack(Driftwood heap, String name) throws InterruptedException {
+    /** The same, and waits until it has been released. */
+    private static void abandonAndRelease(Driftwood heap, String name) throws InterruptedException {
         try (Scope scope = heap.scope(PATIENCE)) {
             Ref channel = find(scope, name);
             long length = scope.getLong(channel, 0);
@@ -63,7 +63,7 @@ class AbandonedReceivesTest {
         }
     }
 
-    /** Leaves a receive waiting for the rest of the first message, which the shard therefore does not have. Returns what gives it up. */
+    /** Leaves a receive waiting for the rest of the first message, which therefore stays leased. Returns what gives it up. */
     private static Runnable beginToReadOne(Driftwood heap, String name) throws Exception {
         Scope scope = heap.scope(PATIENCE);
         Ref channel = find(scope, name);
@@ -99,14 +99,14 @@ class AbandonedReceivesTest {
     }
 
     @Test
-    @KnownBug("put-back-order")
-    void itIsKeptForItsOwnProgramThoughThatHasARival(EmbeddedCluster cluster, Driftwood rival) throws Exception {
+    void aRivalGetsItOnceAndMarkedAsARepeat(EmbeddedCluster cluster, Driftwood rival) throws Exception {
         try (Scope scope = rival.scope(PATIENCE);
                 Driftwood consumer = cluster.connect()) {
-            scope.send(openChannel(scope, "kept"), Draft.of().longs(1));
-            abandonAndPutBack(consumer, "kept");
-            drain(rival, "kept");
-            assertEquals(List.of(1L), drain(consumer, "kept"));
+            Ref channel = openChannel(scope, "kept");
+            scope.send(channel, Draft.of().longs(1));
+            abandonAndRelease(consumer, "kept");
+            assertTrue(scope.receive(channel, Duration.ZERO).orElseThrow().isRepeat());
+            assertEquals(List.of(), drain(consumer, "kept"));
         }
     }
 
@@ -118,7 +118,7 @@ class AbandonedReceivesTest {
             Ref channel = scope.openChannel(Place.anywhere(), 1);
             scope.setRoot("small", channel);
             scope.send(channel, Draft.of().longs(1));
-            abandonAndPutBack(idle, "small");
+            abandonAndRelease(idle, "small");
             assertEquals(List.of(1L), drain(next, "small"));
             scope.send(channel, Draft.of().longs(2));
             assertEquals(List.of(2L), drain(next, "small"));
@@ -133,7 +133,7 @@ class AbandonedReceivesTest {
             try (Scope brief = heir.scope(PATIENCE)) {
                 brief.send(channel, Draft.of().refs(brief.allocate(Draft.of().longs(7))));
             }
-            abandonAndPutBack(consumer, "outliving");
+            abandonAndRelease(consumer, "outliving");
             expireAndRejoin(cluster, consumer);
             cluster.awaitCollection();
 
@@ -180,56 +180,32 @@ class AbandonedReceivesTest {
     }
 
     @Test
-    void oneWhoseObjectsWentWithTheProgramIsHandedToWhoeverCloses(EmbeddedCluster cluster, Driftwood sender)
+    void andIfItJoinsAgainLateTheyStillComeWholeAndBeforeAnyLaterMessage(EmbeddedCluster cluster, Driftwood sender)
             throws Exception {
-        try (Scope scope = sender.scope(PATIENCE)) {
-            Driftwood consumer = cluster.connect();
-            scope.send(
-                    openChannel(scope, "pointing"),
-                    Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-            beginToReadOne(consumer, "pointing");
-            LateSuccessor.expire(consumer, cluster);
-            var unreturned = assertThrows(UnreturnedMessagesException.class, consumer::close)
-                    .messages();
-            assertEquals(
-                    List.of(1L),
-                    unreturned.stream().map(each -> number(each.message())).toList());
+        try (Driftwood consumer = cluster.connect()) {
+            try (Scope brief = sender.scope(PATIENCE)) {
+                Ref channel = openChannel(brief, "in turn");
+                brief.send(channel, Draft.of().refs(brief.allocate(Draft.of().longs(7))));
+                brief.send(channel, Draft.of().longs(2));
+                brief.send(channel, Draft.of().longs(3));
+            }
+            beginToReadOne(consumer, "in turn");
+            beginToReadOne(consumer, "in turn");
+            LateExpiry.expire(consumer, cluster);
+
+            Scope scope = consumer.scope(PATIENCE);
+            Message first = scope.receive(find(scope, "in turn"), Duration.ZERO).orElseThrow();
+            assertEquals(7, scope.getLong(requireNonNull(first.ref(0)), 0));
+            assertEquals(List.of(2L, 3L), drain(consumer, "in turn"));
         }
     }
 
     @Test
-    void orToTheNextReceiveBeforeAnyLaterMessage(EmbeddedCluster cluster, Driftwood sender) throws Exception {
-        try (Scope scope = sender.scope(PATIENCE);
-                Driftwood consumer = cluster.connect()) {
-            Ref channel = openChannel(scope, "in turn");
-            scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-            scope.send(channel, Draft.of().longs(2));
-            scope.send(channel, Draft.of().longs(3));
-            beginToReadOne(consumer, "in turn");
-            beginToReadOne(consumer, "in turn");
-            LateSuccessor.expire(consumer, cluster);
-
-            var unreturned = assertThrows(UnreturnedMessagesException.class, () -> drain(consumer, "in turn"))
-                    .messages();
-            assertEquals(
-                    List.of(1L, 2L),
-                    unreturned.stream().map(each -> number(each.message())).toList());
-            assertEquals(List.of(3L), drain(consumer, "in turn"));
-        }
+    void itIsStillInItsChannelThoughItsShardIsAwayUntilTheJvmHasGone() throws Exception {
+        assertEquals(List.of(1L), leftByAnExitInAnOutage());
     }
 
-    @Test
-    void itGoesBackThoughItsShardIsAwayAsTheJvmExits() throws Exception {
-        assertEquals(List.of(1L), leftByAnExitInAnOutageOf(Duration.ofSeconds(8)));
-    }
-
-    @Test
-    void evenIfItIsAwayUntilTheJvmHasGone() throws Exception {
-        assertEquals(List.of(1L), leftByAnExitInAnOutageOf(PATIENCE.multipliedBy(2)));
-    }
-
-    /** The outage ends sooner if the JVM does. */
-    private static List<Long> leftByAnExitInAnOutageOf(Duration outage) throws Exception {
+    private static List<Long> leftByAnExitInAnOutage() throws Exception {
         try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
             Driftwood sender = cluster.connect();
             Scope scope = sender.scope(PATIENCE);
@@ -244,17 +220,28 @@ class AbandonedReceivesTest {
                             String.join(",", cluster.seeds()))
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
+            String program;
             try {
-                assertTrue(consumer.inputReader().lines().anyMatch("kept"::equals));
+                program = consumer.inputReader()
+                        .lines()
+                        .filter(line -> line.startsWith("kept by "))
+                        .findFirst()
+                        .orElseThrow()
+                        .substring("kept by ".length());
                 cluster.nodes().forEach(EmbeddedNode::kill);
                 consumer.getOutputStream().close();
-                consumer.waitFor(outage.toSeconds(), TimeUnit.SECONDS);
+                assertTrue(consumer.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS), "the exit waits for the cluster");
                 cluster.nodes().forEach(EmbeddedNode::start);
                 assertEquals(0, consumer.waitFor());
             } finally {
                 consumer.destroyForcibly();
             }
-            return drain(sender, "exiting");
+            // It could not leave, so its message is leased until it expires.
+            cluster.awaitSettled();
+            try (Operator operator = Operator.connect(cluster.options())) {
+                operator.ask(AdminCommand.EVICT, program);
+            }
+            return drain(cluster.connect(), "exiting");
         }
     }
 
@@ -262,28 +249,35 @@ class AbandonedReceivesTest {
         private Exiting() {}
 
         static void main(String[] seeds) throws Exception {
-            Runnable giveUp = beginToReadOne(Driftwood.connect(seeds), "exiting");
-            System.out.println("kept");
+            Driftwood heap = Driftwood.connect(seeds);
+            Runnable giveUp = beginToReadOne(heap, "exiting");
+            System.out.println("kept by " + heap.programId());
             System.in.transferTo(OutputStream.nullOutputStream());
             giveUp.run(); // Only now, or the message would be back before its shard went away.
         }
     }
 
     @Test
-    @KnownBug("put-back-order")
-    void aRivalConsumerNeverGetsItAfterALaterOne(EmbeddedCluster cluster, Driftwood rival) throws Exception {
+    void aRivalIsNotStalledByItAndThenGetsItAheadOfTheRestMarkedAsARepeat(EmbeddedCluster cluster, Driftwood rival)
+            throws Exception {
         try (Scope scope = rival.scope(PATIENCE)) {
             Ref channel = openChannel(scope, "shared");
-            scope.send(channel, Draft.of().longs(1));
-            scope.send(channel, Draft.of().longs(2));
-            List<Long> arrived;
+            for (long number = 1; number <= 3; number++)
+                scope.send(channel, Draft.of().longs(number));
+            List<Message> arrived = new ArrayList<>();
             try (Driftwood leaving = cluster.connect()) {
                 Runnable giveUp = beginToReadOne(leaving, "shared");
-                arrived = drain(rival, "shared");
+                arrived.add(scope.receive(channel, Duration.ZERO).orElseThrow());
                 giveUp.run();
             }
-            arrived.addAll(drain(rival, "shared"));
-            assertEquals(List.of(1L, 2L), arrived);
+            for (int i = 0; i < 2; i++)
+                arrived.add(scope.receive(channel, Duration.ZERO).orElseThrow());
+            assertEquals(
+                    List.of("2 false", "1 true", "3 false"),
+                    arrived.stream()
+                            .map(each -> number(each) + " " + each.isRepeat())
+                            .toList());
+            assertEquals(List.of(), drain(rival, "shared"));
         }
     }
 }

@@ -2,7 +2,6 @@ package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
@@ -10,7 +9,6 @@ import io.driftwood.client.Message;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,19 +16,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 
-/** Promise 10. Three clients close, each with a message in hand, in one outage that outlasts the 30 s of a close. */
+/** Promise 10. Two clients close, each with a message in hand, in an outage that outlasts the close. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CloseInAnOutageTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final Duration OUTAGE = Duration.ofSeconds(36);
+    private static final Duration LONGEST_CLOSE = Duration.ofSeconds(15);
 
     private final EmbeddedCluster cluster = EmbeddedCluster.start();
     private final Scope scope = cluster.connect().scope(PATIENCE);
@@ -38,8 +35,6 @@ class CloseInAnOutageTest {
     private final List<Driftwood> consumers = new ArrayList<>();
 
     /** By the name of each client's channel. */
-    private final Map<String, Throwable> handedOver = new ConcurrentHashMap<>();
-
     private final Map<String, Boolean> endedInTheOutage = new ConcurrentHashMap<>();
 
     @BeforeAll
@@ -48,30 +43,20 @@ class CloseInAnOutageTest {
         List<Thread> closers = new ArrayList<>();
         try (Scope brief = cluster.connect().scope(PATIENCE)) {
             Draft pointing = Draft.of().refs(brief.allocate(Draft.of().longs(7)));
-            closers.add(closer("pointing", brief, pointing, Driftwood::close));
-            closers.add(closer("plain", brief, Draft.of().longs(1), Driftwood::close));
-            closers.add(closer("unattended", brief, Draft.of().longs(1), Driftwood::closeUnattended));
+            closers.add(closer("pointing", brief, pointing));
+            closers.add(closer("plain", brief, Draft.of().longs(1)));
         }
-        var before = Thread.getDefaultUncaughtExceptionHandler();
-        Thread.setDefaultUncaughtExceptionHandler((_, e) -> {
-            if (e instanceof UnreturnedMessagesException) handedOver.put("unattended", e);
-        });
-        try {
-            cluster.awaitSettled();
-            cluster.nodes().forEach(EmbeddedNode::pause);
-            closers.forEach(Thread::start);
-            Thread.sleep(OUTAGE);
-            for (Thread closer : closers) endedInTheOutage.put(closer.getName(), !closer.isAlive());
-            cluster.awaitSettled();
-            for (Thread closer : closers) assertTrue(closer.join(PATIENCE));
-            consumers.forEach(cluster::expire); // One that closed in the outage could not leave.
-        } finally {
-            Thread.setDefaultUncaughtExceptionHandler(before);
-        }
+        cluster.awaitSettled();
+        cluster.nodes().forEach(EmbeddedNode::pause);
+        closers.forEach(Thread::start);
+        for (Thread closer : closers) endedInTheOutage.put(closer.getName(), closer.join(LONGEST_CLOSE));
+        cluster.awaitSettled();
+        consumers.forEach(cluster::expire); // One that closed in the outage could not leave.
+        cluster.awaitCollection();
     }
 
     /** Has a new client take the message, and gives the thread that will close it. */
-    private Thread closer(String name, Scope sender, Draft message, Consumer<Driftwood> close) {
+    private Thread closer(String name, Scope sender, Draft message) {
         Ref channel = sender.openChannel(Place.anywhere(), 1);
         sender.setRoot(name, channel);
         sender.send(channel, message);
@@ -85,13 +70,7 @@ class CloseInAnOutageTest {
             return new CompletableFuture<Message>();
         })));
         taken.join();
-        return Thread.ofVirtual().name(name).unstarted(() -> {
-            try {
-                close.accept(heap);
-            } catch (UnreturnedMessagesException e) {
-                handedOver.put(name, e);
-            }
-        });
+        return Thread.ofVirtual().name(name).unstarted(heap::close);
     }
 
     @AfterAll
@@ -109,23 +88,15 @@ class CloseInAnOutageTest {
     }
 
     @Test
-    void aCloseWaitsForAMessageThatPointsToObjects() throws InterruptedException {
-        assertEquals(null, handedOver.get("pointing"));
-        cluster.awaitCollection();
+    void neitherCloseWaitsForTheCluster() {
+        assertEquals(Map.of("pointing", true, "plain", true), endedInTheOutage);
+    }
+
+    @Test
+    void eachMessageIsInItsChannelOnceWithWhatItPointsTo() throws InterruptedException {
         List<Message> arrived = drain("pointing");
         assertEquals(1, arrived.size());
         assertEquals(7, scope.getLong(requireNonNull(arrived.getFirst().ref(0)), 0));
-    }
-
-    @Test
-    void anUnattendedOneWaitsForAnyThoughThereIsAHandler() throws InterruptedException {
-        assertEquals(null, handedOver.get("unattended"));
-        assertEquals(1, drain("unattended").size());
-    }
-
-    @Test
-    void aCallerIsGivenAMessageThatPointsToNothingAndWaitsNoLonger() {
-        assertEquals(true, endedInTheOutage.get("plain"));
-        assertTrue(handedOver.containsKey("plain"));
+        assertEquals(1, drain("plain").size());
     }
 }

@@ -1,5 +1,7 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
@@ -10,22 +12,20 @@ import io.driftwood.client.Message;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A program fills a shard with objects that only it holds, and closes with more messages in hand than the overdraft takes. */
+/** A program fills a shard with objects that only it holds, and closes with messages in hand that would never fit there again. */
 @Timeout(180)
 class CloseOnAFullShardTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int MESSAGES = 8;
 
     @Test
-    @KnownBug("close-on-a-full-shard")
-    void theCloseEnds() throws InterruptedException {
+    void theCloseEndsAndEveryMessageIsInTheChannel() throws InterruptedException {
         try (EmbeddedCluster cluster = EmbeddedCluster.start(3, 64)) {
             Driftwood heap = Driftwood.connect(cluster.options().stayOpenAtExit());
             Place place = Place.onShard(cluster.status().shards().getLast().id());
@@ -44,6 +44,13 @@ class CloseOnAFullShardTest {
             filler.close();
             closer.join();
             assertTrue(hasEnded, "the close ended only once the program had closed its scope");
+            Scope next = cluster.connect().scope(PATIENCE);
+            Ref same = requireNonNull(next.getRoot("channel"));
+            for (int i = 0; i < MESSAGES; i++)
+                assertEquals(
+                        1_000_000,
+                        next.receive(same, Duration.ZERO).orElseThrow().bytes().length);
+            assertTrue(next.receive(same, Duration.ZERO).isEmpty());
         }
     }
 

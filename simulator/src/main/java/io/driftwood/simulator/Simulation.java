@@ -248,6 +248,7 @@ public final class Simulation {
         workload.stop();
         await("a call never ends", workload::isIdle);
         await("a lock or a delivery is left", shadows::haveNoTransactions);
+        await("a message's lease never ends", () -> evictTheDead() && shadows.haveNoLeases());
         if (world.violation() == null) workload.audit();
         await("the audit makes no progress", workload::isAudited);
         await("a watch never sees the latest value", workload::areWatchersUpToDate);

@@ -10,13 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.Heirs;
 import io.driftwood.client.Message;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -36,7 +34,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -46,7 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Q5. Consumers expire with messages in hand, on their way back, or in takes that have no answer, while cycles run back to back.
+ * T2. Consumers expire with messages that they have leased, are releasing, or have had no answer about, while cycles run back to back.
  * Each message has the only reference to a chain of objects on all three shards.
  */
 class ExpiredConsumersFuzzTest {
@@ -65,22 +62,8 @@ class ExpiredConsumersFuzzTest {
     }
 
     @TestFactory
-    Stream<DynamicTest> aSuccessorThatComesSoonSavesEveryMessageWhole() {
-        return forEachSeed(Run::succeedSoon);
-    }
-
-    @TestFactory
-    Stream<DynamicTest> oneThatIsLateOrMeetsFaultsNeverGivesOutWhatWasFreed() {
-        return forEachSeed(Run::succeedSomehow);
-    }
-
-    @Test
-    void whatNobodyInheritsGoesWithinThreeCycles() {
-        try (Run run = new Run(1)) {
-            run.expireInMidTake();
-            run.passCycles(3);
-            assertFalse(run.shadows.contains(run.chains.getFirst()[0]));
-        }
+    Stream<DynamicTest> everyMessageArrivesOnceInOrderAndWholeHoweverLateItsNextReceiverComes() {
+        return forEachSeed(Run::expireAndReceive);
     }
 
     @Test
@@ -96,7 +79,6 @@ class ExpiredConsumersFuzzTest {
         }
     }
 
-    /** Each dies while the last is being kept, so the first cycle that keeps nothing lacks it. */
     @Test
     void andThoughProgramsDieAllTheTime() {
         try (Run run = new Run(1)) {
@@ -109,12 +91,7 @@ class ExpiredConsumersFuzzTest {
         }
     }
 
-    private record Program(
-            SimulatedHost host,
-            SimulatedProcess process,
-            Driftwood.Embedded embedded,
-            Driftwood heap,
-            CompletableFuture<Void> expiry) {}
+    private record Program(SimulatedHost host, SimulatedProcess process, Driftwood heap) {}
 
     private static final class Run implements AutoCloseable {
         final World world = new World(null);
@@ -126,7 +103,6 @@ class ExpiredConsumersFuzzTest {
         private final SimulatedNetwork net;
         private final SimulatedOperator operator;
         private int programs;
-        private int unreturned;
 
         Run(int seed) {
             random = new SeededRandom(seed);
@@ -159,31 +135,17 @@ class ExpiredConsumersFuzzTest {
             await(sender.closeAsync());
         }
 
-        void succeedSoon() {
-            Program expired = expireInMidTake();
-            world.runFor(random.oneOf(0, 100, 2000) * MS);
-            Program heir = succeed(expired);
-            if (random.chance(30)) {
-                world.runFor(random.oneOf(0, 3, 6, 12, 18) * MS);
-                evict(heir);
-                heir = succeed(heir);
-            }
-            finish(heir);
-            assertEquals(0, unreturned);
-        }
-
-        void succeedSomehow() {
-            Program expired = expireInMidTake();
+        void expireAndReceive() {
+            expireInMidReceive();
             world.runFor(random.oneOf(0, 3000, 3000, 4900, 8000) * MS + random.below(100 * MS));
             Runnable mend = disturb();
-            Program heir = succeed(expired);
+            Program next = connect();
             world.runFor(random.oneOf(10, 2500, 2500, 7000) * MS);
             mend.run();
-            finish(heir);
+            finish(next);
         }
 
-        /** Returns once it has heard that it has expired. */
-        Program expireInMidTake() {
+        private void expireInMidReceive() {
             assertTrue(world.runUntil(cluster::isRepaired, 60 * SECOND));
             Program consumer = connect();
             Scope scope = consumer.heap.scope();
@@ -192,13 +154,14 @@ class ExpiredConsumersFuzzTest {
             List<CompletableFuture<?>> receives = new ArrayList<>();
             for (int count = random.oneOf(1, 2); count > 0; count--)
                 receives.add(scope.async().receive(channel, Duration.ofMinutes(1)));
-            Runnable answerTakes = net.stall(frame -> frame.to() == consumer.host && frame.type() == MessageType.REPLY);
+            Runnable answerLeases =
+                    net.stall(frame -> frame.to() == consumer.host && frame.type() == MessageType.REPLY);
             world.runFor(20 * MS);
             receives.forEach(receive -> assertTrue(receive.cancel(false)));
-            Runnable landPutBacks =
+            Runnable landReleases =
                     net.stall(frame -> frame.from() == consumer.host && frame.type() == MessageType.WRITE);
             boolean isAnswered = random.chance(60);
-            if (isAnswered) answerTakes.run();
+            if (isAnswered) answerLeases.run();
             world.runFor(random.oneOf(0, 5, 50, 300) * MS);
             if (random.chance(30)) {
                 consumer.process.pause();
@@ -206,14 +169,13 @@ class ExpiredConsumersFuzzTest {
                 consumer.process.resume();
             }
             evict(consumer);
-            if (!isAnswered) answerTakes.run();
-            landPutBacks.run();
-            return consumer;
+            if (!isAnswered) answerLeases.run();
+            landReleases.run();
         }
 
         void evict(Program program) {
             operator.ask(AdminCommand.EVICT, String.valueOf(program.heap.programId()));
-            await(program.expiry);
+            assertTrue(world.runUntil(() -> cluster.hasExpired(program.heap.programId()), 40 * SECOND));
         }
 
         void dieAndWait() {
@@ -223,16 +185,9 @@ class ExpiredConsumersFuzzTest {
             world.runFor(2 * SECOND);
         }
 
-        private Program succeed(Program expired) {
-            Program heir = connect();
-            heir.process.run(() -> Heirs.passOn(expired.embedded, heir.embedded));
-            return heir;
-        }
-
         /** Returns what mends it. */
         private Runnable disturb() {
             Machine leader = cluster.leaderOf(random.oneOf(Refs.DIRECTORY, 1, 2));
-            if (random.chance(50)) return net.stall(frame -> frame.type() == MessageType.ANSWER);
             if (random.chance(30) || leader == null) return () -> {};
             if (random.chance(50)) {
                 leader.crash(false);
@@ -244,25 +199,17 @@ class ExpiredConsumersFuzzTest {
         }
 
         /** It receives only once whatever was not being held has been freed. */
-        private void finish(Program heir) {
+        private void finish(Program next) {
             passCycles(3);
-            Scope scope = heir.heap.scope();
+            Scope scope = next.heap.scope();
             receive(scope, requireNonNull(await(scope.async().getRoot("channel"))));
-            await(heir.heap.closeAsync());
+            await(next.heap.closeAsync());
         }
 
         private boolean receive(Scope scope, Ref channel) {
-            try {
-                var taken = await(scope.async().receive(channel, Duration.ZERO));
-                taken.ifPresent(this::open);
-                return taken.isPresent();
-            } catch (CompletionException e) {
-                if (!(e.getCause() instanceof UnreturnedMessagesException handed)) throw e;
-                for (var each : handed.messages())
-                    arrived.add(each.message().view().getLong(0));
-                unreturned += handed.messages().size();
-                return true;
-            }
+            var taken = await(scope.async().receive(channel, Duration.ZERO));
+            taken.ifPresent(this::open);
+            return taken.isPresent();
         }
 
         private void open(Message message) {
@@ -295,7 +242,7 @@ class ExpiredConsumersFuzzTest {
             Options options = Options.seeds(cluster.seeds()).lease(Duration.ofSeconds(10));
             var embedded = Driftwood.embed(options, process, process, process::wake);
             process.begin(embedded.actor(), () -> {});
-            return new Program(host, process, embedded, await(embedded.connected()), Heirs.expiryOf(embedded));
+            return new Program(host, process, await(embedded.connected()));
         }
 
         private <T> T await(CompletableFuture<T> future) {

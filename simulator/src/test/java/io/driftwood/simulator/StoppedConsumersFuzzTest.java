@@ -53,7 +53,7 @@ class StoppedConsumersFuzzTest {
                 }));
     }
 
-    /** These linger first, so that what they have given up goes back, and are then killed. */
+    /** These linger first, so that what they have given up is released, and are then killed. */
     @TestFactory
     Stream<DynamicTest> soItDoesWhenConsumersAreKilled() {
         return IntStream.rangeClosed(1, 6)

@@ -20,13 +20,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 
-/** Three nodes on a fair network, and one program. Each test must end with no invariant broken. */
+/** Three nodes on a fair network, and a program or a few. Each test must end with no invariant broken. */
 abstract class ThreeNodeCase {
     final World world = new World(null);
     final SimulatedNetwork net;
     final ShadowShards shadows;
     final Cluster cluster;
     private final SeededRandom random = new SeededRandom(1);
+    private int programs;
 
     ThreeNodeCase(Tuning tuning, long latencyNs) {
         net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
@@ -45,7 +46,8 @@ abstract class ThreeNodeCase {
     }
 
     private Driftwood connect(Options options) {
-        SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
+        SimulatedProcess process =
+                net.addHost("program-" + ++programs, Link.Role.PROGRAM).start(random.split());
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         return await(embedded.connected());

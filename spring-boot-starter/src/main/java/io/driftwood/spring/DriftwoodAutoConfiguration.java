@@ -57,7 +57,7 @@ public final class DriftwoodAutoConfiguration {
     }
 
     /** Spring closes it, after the web server has finished its requests. The client's own hook would not wait for that. */
-    @Bean(destroyMethod = "closeUnattended")
+    @Bean(destroyMethod = "close")
     @ConditionalOnMissingBean
     Driftwood driftwood(Options options, ObjectProvider<CallListener> provided) {
         List<CallListener> listeners = provided.orderedStream().toList();

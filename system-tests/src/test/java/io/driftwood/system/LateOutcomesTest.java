@@ -166,7 +166,7 @@ class LateOutcomesTest extends SmallCluster {
     }
 
     @Test
-    void typedCallsGiveTypedResults() {
+    void typedCallsGiveTypedResults() throws InterruptedException {
         Handle<Item> counter = item(5);
         Handle<Item> flag = item(0);
         Ref channel = scope.raw().openChannel(Place.anywhere(), 4);
@@ -174,13 +174,14 @@ class LateOutcomesTest extends SmallCluster {
         List<CompletableFuture<?>> outcomes = outcomesOf(
                 () -> scope.getAndAdd(counter, Item.VALUE, 1),
                 () -> scope.compareAndSet(flag, Item.VALUE, 1L, 2L),
-                () -> item(7),
-                () -> scope.receive(channel, Item.class, Duration.ZERO));
+                () -> item(7));
+        // A receive is never unknown, since its message stays in the channel.
+        assertThrows(RefusedException.class, () -> scope.receive(channel, Item.class, Duration.ZERO));
         deafShards.clear();
         assertEquals(5L, outcomes.get(0).join());
         assertEquals(false, outcomes.get(1).join());
         assertEquals(new Item(7), scope.get((Handle<?>) outcomes.get(2).join()));
-        assertEquals(Optional.of(new Item(9)), outcomes.get(3).join());
+        assertEquals(Optional.of(new Item(9)), scope.receive(channel, Item.class, PATIENCE));
     }
 
     /** Until its deciding write has gone, a transaction can give up. After that its outcome is that of the whole. */

@@ -19,7 +19,6 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -211,11 +210,12 @@ class TransactionsTest extends SmallCluster {
             assertRefused(
                     "never defined",
                     () -> scope.update(tx -> tx.set(all.getFirst(), Account.RING, tx.declare(Link.class))));
-            List<Ref> trays = new ArrayList<>();
-            for (int i = 0; i < 2; i++) trays.add(scope.raw().openChannel(node(i), 1));
+            Ref tray = scope.raw().openChannel(node(0), 1);
             assertRefused(
-                    "one shard",
-                    () -> scope.update(tx -> trays.forEach(tray -> tx.raw().send(tray, Draft.of()))));
+                    "not a channel",
+                    () -> scope.update(tx ->
+                            List.of(tray, fixed).forEach(to -> tx.raw().send(to, Draft.of()))));
+            assertEquals(0, scope.raw().getLong(tray, 0));
             assertEquals(600, sum(scope, all));
             scope.raw().migrate(fixed, node(2));
             assertRefused("immutable", () -> scope.raw().setLong(fixed, 0, 2));

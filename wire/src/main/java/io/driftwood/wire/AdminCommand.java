@@ -28,11 +28,6 @@ public enum AdminCommand {
     COLLECT(false),
     /** Answers a list of {@link ClusterStatus.Program}. */
     PROGRAMS(false),
-    /**
-     * {@code PROGRAM}, asked by its successor: answers {@code cycle:i64} if all that it held when it expired is still whole (Q5).
-     * The asker may hold any of that, unless it has been asked for its roots in a later cycle than this one.
-     */
-    INHERIT(false),
     /** {@code PROGRAM}: expires it now (T3). {@code silent MILLISECONDS}: all that have been silent so long. */
     EVICT(true),
     /** {@code NODE}, an id or an address: moves every member off it. {@code status} shows it DRAINED when done. */

@@ -37,10 +37,10 @@ public final class ObjectLayout {
     /** References: first cell, last cell. Longs: length, capacity. */
     public static final int CHANNEL = 0xFFF2;
 
-    /** A place in a channel's queue. References: next cell, message. Longs: the message's type. */
+    /** A place in a channel's queue. References: next cell, message. Its long has the message's type, and above that its attempt. */
     public static final int CELL = 0xFFF3;
 
-    /** An object that is waiting in a channel. Its cell remembers its own type, which it gets back when it is taken. */
+    /** An object that is in a channel. Its cell remembers its own type, with which it is shown when it is leased. */
     public static final int MESSAGE = 0xFFF4;
 
     /** What an object held before a transaction that has yet to be decided wrote to it (X5). */

@@ -36,7 +36,7 @@ public enum Op implements Coded {
     EXPECT_TYPE(33, Access.READS),
     /** {@code target image ->}. The request ends in CONFLICT unless the object has exactly this image. */
     EXPECT_IMAGE(34, Access.READS),
-    /** {@code name:string i64 ->}. The same for a named root. */
+    /** {@code name:string i64 ->}. The same for a named root. After a PREPARE it also takes a shared lock on the name. */
     EXPECT_ROOT(35, Access.READS),
     /**
      * {@code target key:bytes shown:bool path -> tag:i64 entries:u8 ref present:bool [image found...]}. Looks up a key in a
@@ -55,11 +55,6 @@ public enum Op implements Coded {
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
     LIST_ROOTS(10, Access.READS),
-    /**
-     * {@code program:i32 frame:i64 index:i32 -> fate:u8 [results]}. The {@link Fate} of a request in a WRITE frame that a fenced
-     * program had not resolved, and its results if it was done. The references in those are not held.
-     */
-    GET_FATE(48, Access.READS),
 
     /** {@code image -> ref}. The image may hold the names of objects that the request creates later. */
     ALLOCATE(11, Access.WRITES),
@@ -104,21 +99,26 @@ public enum Op implements Coded {
     CAS_ROOT(26, Access.WRITES),
     /**
      * {@code capacity:i32 -> ref}. A channel is a queue of messages. It cannot migrate. To other operations it looks like
-     * an object with no references and two longs that can't be written: its length and its capacity.
+     * an object with no references and two longs that can't be written: how many messages wait to be leased, and its capacity.
      */
     OPEN_CHANNEL(27, Access.WRITES),
     /**
-     * {@code target name ->}. The message is an object that this request has allocated. Until it is taken, no operation
-     * can read it, change it or move it.
+     * {@code target name ->}. The message is an object that this request has allocated. From then on only LEASE can show it,
+     * and nothing can change it or move it. After a PREPARE it joins the queue when the transaction commits.
      */
     SEND(28, Access.WRITES),
     /**
-     * {@code target image ->}. For a message that was taken and that nobody wants. It goes ahead of the others, even if the
-     * channel is full, and may take the shard a little past its limit.
+     * {@code target most:u16 leaseMs:i64 -> count:i32 (cell:i64 attempt:i32 image)...}. Leases the first messages that have no
+     * lease, which stay in the channel (T2). With a time of 0 the lease ends only by a release or a fence. A cell is not held.
      */
-    PUT_BACK(47, Access.WRITES),
-    /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. */
-    TAKE(29, Access.WRITES),
+    LEASE(49, Access.WRITES),
+    /**
+     * {@code target cell:i64 attempt:i32 ->}. Removes a message that this program has leased, or ends in LEASE_ENDED. After a
+     * PREPARE it holds the message until the decision.
+     */
+    ACKNOWLEDGE(50, Access.WRITES),
+    /** {@code cell:i64 attempt:i32 ->}. Ends this program's lease, if it has not ended, and the message can be leased again. */
+    RELEASE(51, Access.WRITES),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */
     ISSUE_TICKET(30, Access.WRITES),
     /** {@code ticket:i64 -> ref} */

@@ -38,7 +38,9 @@ public enum Outcome implements Coded {
     /** The request was in an IMMUTABLE_READ, and its answer might be stale (I2). Ask again in a READ. */
     UNCONFIRMED(15),
     /** It would write an object that transactions are queueing for (X9). */
-    CLAIMED(16);
+    CLAIMED(16),
+    /** The lease that an ACKNOWLEDGE names has ended, so the message has been delivered again or will be (T2). */
+    LEASE_ENDED(17);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

@@ -1,8 +1,9 @@
 package io.driftwood.client.internal;
 
 import io.driftwood.client.internal.channels.ChannelTable;
+import io.driftwood.client.internal.channels.HeldMessages;
+import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
-import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
@@ -45,6 +46,7 @@ import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.LeaveMessage;
 import io.driftwood.wire.message.MapMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.PassedReplyMessage;
@@ -119,7 +121,7 @@ public final class ProgramProtocol implements Actor {
         pools = new BlankPools(loop, dispatcher, selector, roots);
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         contention = new Contention(loop, dispatcher, selector, forwarding);
-        channels = new ChannelTable(loop, dispatcher, admin, sessions, roots, this::id);
+        channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }
@@ -146,34 +148,14 @@ public final class ProgramProtocol implements Actor {
 
     /** Fails all its work, lets go of everything, and tells the directory. */
     public void close(CallFailure why, Runnable then) {
-        long boundary = roots.report().boundaryToLeave();
+        var farewell = new LeaveMessage(roots.report().boundaryToLeave(), !channels.isSettled());
         end(why);
-        lease.leave(why, boundary, then);
+        lease.leave(why, farewell, then);
     }
 
-    /** The same, once it has put back the messages that it has taken for nobody (T2), or has tried for so long. */
-    public void closeInOrder(CallFailure why, long patienceNs, Runnable then) {
-        channels.close(why, patienceNs, () -> close(why, then));
-    }
-
-    /** See {@link ChannelTable#expectCaller}. */
-    public void expectCallerOfClose() {
-        channels.expectCaller();
-    }
-
-    /** See {@link ChannelTable#stranded}. */
-    public List<StrandedMessage> strandedMessages() {
-        return channels.stranded();
-    }
-
-    /** See {@link ChannelTable#messagesInHand}. */
-    public List<StrandedMessage> messagesInHand() {
-        return channels.messagesInHand();
-    }
-
-    /** The node has refused a connection, and not for being busy. */
-    public void turnedAwayBy(String address) {
-        maps.turnedAwayBy(maps.link(address));
+    /** The same, once it has sent the acknowledgements and releases that it owes (T2), or has tried for a few seconds. */
+    public void closeInOrder(CallFailure why, Runnable then) {
+        channels.close(why, () -> close(why, then));
     }
 
     public void askForMap(String address) {
@@ -188,16 +170,6 @@ public final class ProgramProtocol implements Actor {
     /** Refusals say so, until its own coordinator answers. It changes nothing else. */
     public void foundAnotherClusterAt(String address) {
         sessions.setReplacedNode(address);
-    }
-
-    /** See {@link ClusterMapCache#isShutOutBy}. */
-    public boolean isShutOutBy(List<String> addresses) {
-        return maps.isShutOutBy(addresses);
-    }
-
-    /** See {@link ChannelTable#inherit}. */
-    public void inheritMessages(List<StrandedMessage> messages) {
-        channels.inherit(messages);
     }
 
     /** The time when the current piece of the turn began. */
@@ -239,6 +211,7 @@ public final class ProgramProtocol implements Actor {
     }
 
     public void release(RootSet rootSet) {
+        channels.held.letGoAllOf(rootSet);
         roots.release(rootSet);
     }
 
@@ -247,14 +220,16 @@ public final class ProgramProtocol implements Actor {
         channels.keepInOrder(request, channel);
     }
 
-    /** Gives the next message, with its references in the second set, or null if none came in time. The first holds the channel. */
-    public void receive(long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Receive caller) {
-        if (isRunning(caller)) channels.receive(channel, holder, rootSet, untilNs, timeoutNs, caller);
+    /** Leases the next messages, and puts their references in the root set. The channel must be held at this instant. */
+    public void receive(LeaseTerms terms, RootSet rootSet, long untilNs, long timeoutNs, Receive caller) {
+        CallFailure why = loop.ended();
+        if (why != null) caller.failed(why);
+        else channels.receive(terms, rootSet, untilNs, timeoutNs, caller);
     }
 
-    /** See {@link ChannelTable#callOff}. */
-    public void callOff(long channel, Receive caller) {
-        if (isRunning()) channels.callOff(channel, caller);
+    /** Any thread may ask for it, and only the loop may use it. */
+    public HeldMessages heldMessages() {
+        return channels.held;
     }
 
     /** See {@link WatchTable#await}. */
@@ -286,9 +261,10 @@ public final class ProgramProtocol implements Actor {
             @Nullable SpanRecorder trace,
             Caller<long[]> caller) {
         if (!isRunning(caller)) return;
+        Caller<long[]> told = channels.held.keepDuring(changes, caller);
         Consumer<Consumer<Request>> commit =
-                order -> committer.commit(changes, order, rootSet, contender, deadlineNs, trace, caller);
-        if (changes.sends()) channels.afterEarlierSends(changes.channels(), deadlineNs, caller, commit);
+                order -> committer.commit(changes, order, rootSet, contender, deadlineNs, trace, told);
+        if (changes.sends()) channels.afterEarlierSends(changes, deadlineNs, told, commit);
         else commit.accept(decision -> {});
     }
 

@@ -2,9 +2,11 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Message;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.UnreadableMessageException;
 import io.driftwood.client.View;
 import io.driftwood.client.Watch;
 import io.driftwood.client.WrongTypeException;
@@ -152,6 +154,15 @@ public final class Schema {
     CompletableFuture<Lists> listsAsync(View view, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         if (!numbers.mayNeedLookUp()) return Lists.missingFrom(view, this::listFields, read);
         return numbers.lookUp(view).thenCompose(known -> Lists.missingFrom(view, this::listFields, read));
+    }
+
+    /** @param isAcknowledged whether the message has left its channel, so that the exception would have the only copy */
+    <T> T decode(Message message, Lists lists, Class<T> expected, boolean isAcknowledged) {
+        try {
+            return decode(message.view(), lists, expected);
+        } catch (RuntimeException | Error e) {
+            throw new UnreadableMessageException(message, e, isAcknowledged);
+        }
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {

@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
+import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -11,6 +12,8 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.UnreadableMessageException;
 import io.driftwood.client.View;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +116,7 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     /** One that is done does not block, so the client's loop may call this too. */
-    private Lists await(CompletableFuture<Lists> lists) {
+    private <T> T await(CompletableFuture<T> lists) {
         return lists.isDone() && !lists.isCompletedExceptionally()
                 ? lists.join()
                 : schema.heap().await(lists);
@@ -213,19 +216,34 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     /**
-     * Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. See {@link
+     * Gives the next message, or gives nothing if none comes in time. A sealed interface makes a good type. See {@link
      * Scope#receive(Ref, Duration)}.
      *
      * @throws UnreadableMessageException with the message, if that cannot be made into the type
      */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
-        try {
-            return scope.receive(channel, timeout, this::withLists).map(whole -> decode(whole, type));
-        } catch (OutcomeUnknownException e) {
-            throw new OutcomeUnknownException(
-                    String.valueOf(e.getMessage()),
-                    new LateMessage<>(e.outcome(), whole -> decode((WholeMessage) whole, type)));
-        }
+        return scope.receive(channel, timeout, this::withLists)
+                .map(whole -> schema.decode(whole.message, whole.lists, type, true));
+    }
+
+    /** See {@link Scope#lease(Ref, Duration, Duration)}. */
+    public <T> Optional<LeasedMessage<T>> lease(Ref channel, Class<T> type, Duration leaseTime, Duration timeout)
+            throws InterruptedException {
+        return lease(channel, type, 1, leaseTime, timeout).stream().findFirst();
+    }
+
+    /** The same for up to so many messages. Each is made into a record when it is asked for, which reads its lists if it has any. */
+    public <T> List<LeasedMessage<T>> lease(Ref channel, Class<T> type, int most, Duration leaseTime, Duration timeout)
+            throws InterruptedException {
+        return scope.lease(channel, most, leaseTime, timeout).stream()
+                .map(lease ->
+                        lease.map(message -> schema.decode(message, await(withLists(message)).lists, type, false)))
+                .toList();
+    }
+
+    /** See {@link Scope#acknowledge}. */
+    public void acknowledge(Collection<? extends LeasedMessage<?>> leases) {
+        scope.acknowledge(leases);
     }
 
     private record WholeMessage(Message message, Lists lists) {}
@@ -233,14 +251,6 @@ public final class TypedScope implements Context, AutoCloseable {
     private CompletableFuture<WholeMessage> withLists(Message message) {
         return schema.listsAsync(message.view(), scope.async()::read)
                 .thenApply(lists -> new WholeMessage(message, lists));
-    }
-
-    private <T> T decode(WholeMessage whole, Class<T> type) {
-        try {
-            return schema.decode(whole.message.view(), whole.lists, type);
-        } catch (RuntimeException | Error e) {
-            throw new UnreadableMessageException(whole.message, e);
-        }
     }
 
     @Override

@@ -1,12 +1,16 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
+import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
+import io.driftwood.client.UnreadableMessageException;
 import io.driftwood.client.View;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -136,9 +140,26 @@ public final class TypedTransaction implements Context {
         }
     }
 
-    /** Sends a record through a channel if the transaction commits. Its channels and named roots must be on one shard. */
+    /** Sends a record through a channel if the transaction commits. */
     public void send(Ref channel, Record message) {
         tx.send(channel, schema.encode(message));
+    }
+
+    /**
+     * The channel's next message, which the commit removes. See {@link Transaction#receive}.
+     *
+     * @throws UnreadableMessageException if it cannot be made into the type. Catch that in the body, and send the message
+     *     elsewhere, or it stays at the head of its channel
+     */
+    public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) {
+        return tx.receive(channel, timeout)
+                .map(message -> schema.decode(
+                        message, tx.await(schema.listsAsync(message.view(), tx::readAsync)), type, false));
+    }
+
+    /** See {@link Transaction#acknowledge}. */
+    public void acknowledge(LeasedMessage<?> lease) {
+        tx.acknowledge(lease);
     }
 
     public <T> @Nullable Handle<T> getRoot(String name, Class<T> type) {

@@ -45,7 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final int MAX_GROUPS_NAMED = 8;
-    private static final int MAX_WAITING_HEIRS = 4096;
 
     final ProposalQueue proposals;
     private final Group group;
@@ -67,7 +66,6 @@ public final class Coordinator {
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
-    private int waitingHeirs;
     private boolean adopting;
     private boolean stopped;
 
@@ -82,14 +80,8 @@ public final class Coordinator {
         editor = new MapEditor(
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
         leases = new LeaseManager(
-                state,
-                proposals,
-                host,
-                clock,
-                program -> gc().overdueNs(program),
-                then -> gc().fence(then),
-                program -> gc().bequeath(program));
-        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().endBequests());
+                state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
+        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
@@ -214,7 +206,7 @@ public final class Coordinator {
         if (!leases.heard(program, from)) return;
         switch (type) {
             case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles(), shortages);
-            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).boundary());
+            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body));
             case REPORTED -> gc().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");
         }
@@ -233,7 +225,6 @@ public final class Coordinator {
                     request.answerText("A cycle will start soon. The latest to begin was number "
                             + state.cycles().begun() + ".");
             }
-            case INHERIT -> answerHeir(request);
             case FOUNDING -> request.answer(founding.report()::write);
             case EVICT -> commands.evict(request);
             case DRAIN -> commands.drain(request, true);
@@ -244,19 +235,6 @@ public final class Coordinator {
             case USED_TYPES -> request.refuse("That is a question for each node.");
             case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
         }
-    }
-
-    /** Q5. It is confirmed, since a later coordinator may have run a cycle before the successor joined. */
-    private void answerHeir(AdminRequest request) {
-        if (waitingHeirs >= MAX_WAITING_HEIRS) return; // It asks again.
-        waitingHeirs++;
-        group.confirm(() -> {
-            waitingHeirs--;
-            gc().sparedThrough(request.number())
-                    .ifPresentOrElse(
-                            cycle -> request.answer(out -> out.i64(cycle)),
-                            () -> request.refuse("What that program held is not being kept."));
-        });
     }
 
     public CycleStatus cycle() {

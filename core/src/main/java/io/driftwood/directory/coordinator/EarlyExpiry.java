@@ -31,7 +31,7 @@ final class EarlyExpiry {
     private final HeapForecast forecast = new HeapForecast();
     private long nextSampleNs;
 
-    /** @param collect asks for a cycle soon, which keeps nothing for the successors of any (Q5) */
+    /** @param collect asks for a cycle soon */
     EarlyExpiry(
             DirectoryState state,
             NodeLiveness liveness,

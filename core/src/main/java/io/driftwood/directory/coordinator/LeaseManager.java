@@ -19,6 +19,7 @@ import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.LeaveMessage;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.RenewedMessage;
 import java.util.HashMap;
@@ -29,7 +30,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,6 @@ final class LeaseManager {
     private final LongSupplier clockNs;
     private final IntToLongFunction overdueNs;
     private final Consumer<Consumer<int[]>> fence;
-    private final IntConsumer bequeath;
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
@@ -72,6 +71,7 @@ final class LeaseManager {
 
         boolean ending;
         boolean isLeaving;
+        boolean holdsMessages;
         Runnable ended = () -> {};
 
         @Nullable
@@ -82,7 +82,6 @@ final class LeaseManager {
      * @param clockNs 0 when the term began
      * @param overdueNs how long a cycle has waited for a program's report
      * @param fence see {@link #fence}
-     * @param bequeath is told of a live program that is about to be expired, and may have a successor (Q5)
      */
     LeaseManager(
             DirectoryState state,
@@ -90,9 +89,7 @@ final class LeaseManager {
             DirectoryHost host,
             LongSupplier clockNs,
             IntToLongFunction overdueNs,
-            Consumer<Consumer<int[]>> fence,
-            IntConsumer bequeath) {
-        this.bequeath = bequeath;
+            Consumer<Consumer<int[]>> fence) {
         this.fence = fence;
         this.overdueNs = overdueNs;
         this.state = state;
@@ -210,19 +207,15 @@ final class LeaseManager {
         send(from, new RenewedMessage(state.map().version(), shortages));
     }
 
-    void leave(int program, Link from, long boundary) {
+    void leave(int program, Link from, LeaveMessage message) {
         lease(program).link = from;
         lease(program).isLeaving = true;
-        end(program, boundary);
+        lease(program).holdsMessages = message.holdsMessages();
+        end(program, message.boundary());
     }
 
     void evict(int program, Runnable done) {
         lease(program).ended = done;
-        expire(program);
-    }
-
-    private void expire(int program) {
-        if (!lease(program).ending && state.programs.live(program) != null) bequeath.accept(program);
         end(program, 0);
     }
 
@@ -246,6 +239,8 @@ final class LeaseManager {
             // One that did not ask to leave may still be writing, or have writes on their way.
             if (lease.isLeaving) tell.run();
             else fence(_ -> tell.run());
+            // T2: its messages would otherwise stay leased until the next cycle.
+            if (lease.holdsMessages) fence(_ -> {});
             lease.ended.run();
         });
     }
@@ -278,7 +273,7 @@ final class LeaseManager {
                     program.id(),
                     program.name(),
                     lapse(program.id()));
-            expire(program.id());
+            end(program.id(), 0);
         }
     }
 
@@ -301,7 +296,6 @@ final class LeaseManager {
                 program.name(),
                 lapse(id),
                 lapseMs(id));
-        // Q5: nothing is kept for its successor, since this is the last moment that saves every allocation.
         lease(id).ended = done;
         end(id, 0);
     }

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,6 @@ public final class GcCoordinator {
     private final ShardStatusTracker tracker;
     private final CyclePacer pacer;
     private final FenceBroadcast fences;
-    private final Bequests bequests = new Bequests();
 
     private OutageBoundary boundary = OutageBoundary.NONE;
     private @Nullable GcCycle cycle;
@@ -72,7 +70,6 @@ public final class GcCoordinator {
         long periodNs = pacer.pollPeriodNs(latest);
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
         fences.tick(open);
-        if (bequests.areDue(loop.nanoTime())) endBequests();
         // Marks and frees are logged too, so a stage that drags on may be waiting for a log that is stuck.
         int[] suspects =
                 cycle != null && loop.nanoTime() - cycle.stageSinceNs > settings.absentNs() ? cycle.shards : new int[0];
@@ -103,30 +100,6 @@ public final class GcCoordinator {
      */
     public void fence(Consumer<int[]> then) {
         fences.await(then);
-    }
-
-    /** Q5: the program is about to be expired. It must still be live, so that no cycle has fenced it yet. */
-    public void bequeath(int program) {
-        bequests.add(program, loop.nanoTime());
-        spareBequests();
-    }
-
-    /** Q5. A cycle that has got to TRACE has the program's report. An earlier one could fence it without. */
-    private void spareBequests() {
-        if (cycle == null || cycle.hasFenced() || bequests.areSparedBy(cycle.boundary)) return;
-        cycle.abandon();
-        failed("a program is expiring, and what it holds is kept for its successor");
-    }
-
-    /** Q5: the next cycle may free what the programs that have expired held. */
-    public void endBequests() {
-        bequests.clear();
-        pacer.hurry();
-    }
-
-    /** Q5: the number of the latest cycle, if neither it nor any earlier one can free what that program held. */
-    public OptionalLong sparedThrough(int program) {
-        return bequests.contains(program) ? OptionalLong.of(latestCycle) : OptionalLong.empty();
     }
 
     /** G7: such a shard acknowledges no more marks, so the programs' reports would never come. */
@@ -182,15 +155,11 @@ public final class GcCoordinator {
         int[] absentShards = IntStream.of(directory.openShards())
                 .filter(tracker::isShardAbsent)
                 .toArray();
-        int[] absentPrograms = IntStream.concat(
-                        IntStream.of(programs.live()).filter(tracker::isProgramAbsent), bequests.programs())
-                .sorted()
-                .distinct()
-                .toArray();
-        // Q4: the outage boundary lasts only while the same parties are absent. One that has expired counts only for
-        // Q5.
+        int[] absentPrograms =
+                IntStream.of(programs.live()).filter(tracker::isProgramAbsent).toArray();
+        // Q4: the outage boundary lasts only while the same parties are absent. One that has expired no longer counts.
         int[] wereAbsent = IntStream.of(boundary.absentPrograms())
-                .filter(program -> !programs.excludes(program) || bequests.contains(program))
+                .filter(program -> !programs.excludes(program))
                 .toArray();
         if (absentShards.length + absentPrograms.length == 0) {
             boundary = OutageBoundary.NONE;
@@ -235,8 +204,6 @@ public final class GcCoordinator {
             }
         });
         cycle.start();
-        // The outage boundary was chosen before the number was committed, and a program may have expired since.
-        spareBequests();
     }
 
     private void completed(Collection<ShardGcStatus> answers, long waitedNs) {
@@ -245,9 +212,6 @@ public final class GcCoordinator {
         cycle = null;
         if (boundary.id() != latestCycle) {
             directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);
-            // Q5: not if it lacked a silent program. In a crash loop, that one's expiry would always begin another
-            // spell.
-            if (boundary.absentPrograms().length == 0) bequests.endSpell();
         }
         rest();
     }

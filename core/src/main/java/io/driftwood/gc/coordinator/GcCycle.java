@@ -91,11 +91,6 @@ final class GcCycle {
         return boundary.id() == number;
     }
 
-    /** Whether it has settled which programs it fences (G3). */
-    boolean hasFenced() {
-        return stage != Stage.BARRIER_ON && stage != Stage.ROOTS;
-    }
-
     void start() {
         enter(Stage.BARRIER_ON);
         ask(new GcCommand.BarrierOn(number, boundary, shards), shards, this::onBarrierOn);

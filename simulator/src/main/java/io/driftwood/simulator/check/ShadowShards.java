@@ -192,6 +192,10 @@ public final class ShadowShards implements AutoCloseable {
                 .allMatch(shadow -> shadow.shard.preparedTransactions() == 0 && shadow.shard.undeliveredBytes() == 0);
     }
 
+    public boolean haveNoLeases() {
+        return shadows.values().stream().allMatch(shadow -> shadow.shard.leasedMessages() == 0);
+    }
+
     public LongArrayList objects() {
         LongArrayList all = new LongArrayList();
         for (Shadow shadow : shadows.values()) for (long ref : shadow.shard.objects()) all.addLong(ref);

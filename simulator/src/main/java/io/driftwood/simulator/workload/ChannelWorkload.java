@@ -1,9 +1,19 @@
 package io.driftwood.simulator.workload;
 
+import static io.driftwood.simulator.world.World.MS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.driftwood.client.Draft;
+import io.driftwood.client.LeaseEndedException;
+import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Message;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
+import io.driftwood.simulator.check.MessageHistory;
+import io.driftwood.simulator.check.MessageHistory.Delivery;
+import io.driftwood.simulator.check.MessageHistory.Effect;
+import io.driftwood.simulator.check.MessageHistory.Sent;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -11,69 +21,65 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Channels that every program sends to and takes from: each message exactly once, and in order for its sender (T2). */
+/** Channels that every program sends to, receives from and leases from (T2). {@link JobWorkload} does so in transactions. */
 final class ChannelWorkload {
+    /** In place of the id of an enclosure that the sending transaction makes. */
     private static final long UNKNOWN = -1;
 
     private final World world;
     private final RootedFixtures fixtures;
-    private final List<Channel> channels = List.of(new Channel("channel 1", 6), new Channel("channel 2", 1000));
-    private long clock;
+    private final JobWorkload jobs;
+    final List<Channel> channels;
 
-    private static final class Channel {
+    /** A channel, and its books. */
+    final class Channel {
         final String root;
-        final int capacity;
-        final List<SentMessage> messages = new ArrayList<>();
-
-        /** Each may have taken a message that nobody will ever see. */
-        int unansweredReceives;
-
-        /** When the latest receive began that has found nothing. */
-        long emptyAt;
-
-        boolean auditing;
-        boolean drained;
+        final MessageHistory history;
+        private final int capacity;
+        private final List<Long> enclosures = new ArrayList<>();
+        private boolean isDrained;
 
         Channel(String root, int capacity) {
             this.root = root;
             this.capacity = capacity;
-        }
-    }
-
-    private static final class SentMessage {
-        final SimulatedProgram sender;
-        /** UNKNOWN for an object that the sending transaction makes. */
-        final long enclosed;
-
-        /** Not so of a transaction's send, which later ones may pass before it commits. It passes no earlier one. */
-        boolean isOrdered = true;
-
-        boolean acknowledged;
-        long acknowledgedAt;
-        boolean refused;
-        long receiveBegan;
-        long receiveEnded;
-
-        SentMessage(SimulatedProgram sender, long enclosed) {
-            this.sender = sender;
-            this.enclosed = enclosed;
+            history = new MessageHistory(world, root);
         }
 
-        boolean wasTaken() {
-            return receiveEnded != 0;
+        /** If that is null, the program has begun to find it. */
+        @Nullable
+        Ref find(SimulatedProgram program) {
+            return fixtures.find(program, root, scope -> scope.async().openChannel(program.somewhere(), capacity));
+        }
+
+        Sent noteSend(SimulatedProgram sender, long enclosed, boolean keepsItsPlace) {
+            enclosures.add(enclosed);
+            return history.send(sender, keepsItsPlace);
+        }
+
+        Delivery noteDelivery(Message message, Object call, long began) {
+            int number = Reader.of(message.bytes()).i32();
+            long expected = enclosures.get(number);
+            long enclosed = message.view().getId(0);
+            if (expected == UNKNOWN ? enclosed == 0 : enclosed != expected)
+                world.fail("a message was altered", "message " + number + " of " + root);
+            if (message.isRepeat()) world.count("messages: repeated");
+            return history.delivered(number, message.attempt(), call, began);
         }
     }
 
     ChannelWorkload(World world, RootedFixtures fixtures) {
         this.world = world;
         this.fixtures = fixtures;
+        channels = List.of(new Channel("channel 1", 6), new Channel("channel 2", 1000));
+        jobs = new JobWorkload(world, fixtures, channels);
     }
 
-    private @Nullable Ref find(SimulatedProgram program, Channel channel) {
-        return fixtures.find(
-                program, channel.root, scope -> scope.async().openChannel(program.somewhere(), channel.capacity));
+    static Draft draft(Sent sent, @Nullable Ref enclosed) {
+        return Draft.of().refs(enclosed).bytes(new Writer().i32(sent.number).toArray());
     }
 
     void play(SimulatedProgram program) {
@@ -83,18 +89,12 @@ final class ChannelWorkload {
 
     void send(SimulatedProgram program, @Nullable Ref enclosed) {
         Channel channel = program.random.pick(channels);
-        Ref ref = find(program, channel);
+        Ref ref = channel.find(program);
         if (ref == null) return;
-        SentMessage sent = new SentMessage(program, enclosed == null ? 0 : enclosed.id());
-        byte[] number = new Writer().i32(channel.messages.size()).toArray();
-        channel.messages.add(sent);
-        program.start(new WorkloadCall<>(
-                        "send", scope -> scope.async().send(ref, number, new Ref[] {enclosed}), ref, enclosed)
-                .whenDone(_ -> {
-                    sent.acknowledged = true;
-                    sent.acknowledgedAt = ++clock;
-                })
-                .whenRefused(_ -> sent.refused = true));
+        Sent sent = channel.noteSend(program, enclosed == null ? 0 : enclosed.id(), true);
+        program.start(new WorkloadCall<>("send", scope -> scope.async().send(ref, draft(sent, enclosed)), ref, enclosed)
+                .whenDone(_ -> sent.ended(true))
+                .whenRefused(_ -> sent.ended(false)));
     }
 
     /** A send that is to be part of a transaction. */
@@ -106,91 +106,133 @@ final class ChannelWorkload {
     @Nullable
     Sending sending(SimulatedProgram program) {
         Channel channel = program.random.pick(channels);
-        Ref ref = find(program, channel);
+        Ref ref = channel.find(program);
         if (ref == null) return null;
         return (move, tx, enclosed) -> {
             long id = enclosed == null ? 0 : move.isNew(enclosed) ? UNKNOWN : enclosed.id();
-            SentMessage sent = new SentMessage(program, id);
-            sent.isOrdered = false;
-            byte[] number = new Writer().i32(channel.messages.size()).toArray();
-            channel.messages.add(sent);
-            tx.send(ref, Draft.of().refs(enclosed).bytes(number));
-            move.onOutcome(committed -> {
-                sent.refused = !committed;
-                sent.acknowledged = committed;
-                sent.acknowledgedAt = ++clock;
-            });
+            Sent sent = channel.noteSend(program, id, false);
+            tx.send(ref, draft(sent, enclosed));
+            move.onOutcome(sent::ended);
         };
     }
 
+    /** In any of the three ways. */
     void receive(SimulatedProgram program) {
-        receive(program, program.random.pick(channels), program.random.oneOf(0, 0, 20, 200), () -> {});
-    }
-
-    private void receive(SimulatedProgram program, Channel channel, int waitMs, Runnable empty) {
-        Ref ref = find(program, channel);
+        Channel channel = program.random.pick(channels);
+        Ref ref = channel.find(program);
         if (ref == null) return;
-        long began = ++clock;
-        channel.unansweredReceives++;
+        Duration wait = Duration.ofMillis(program.random.oneOf(0, 0, 20, 200));
+        switch (program.random.nextInt(3)) {
+            case 0 -> receive(program, channel, ref, wait, program.random.chance(25), () -> {});
+            case 1 -> new Leasing(program, channel, ref, wait).start();
+            default -> jobs.work(program, channel, ref, wait);
+        }
+    }
+
+    private void receive(
+            SimulatedProgram program, Channel channel, Ref ref, Duration wait, boolean cancels, Runnable ifEmpty) {
+        long began = channel.history.now();
         program.start(new WorkloadCall<Optional<Message>>(
-                        "receive", scope -> scope.async().receive(ref, Duration.ofMillis(waitMs)), ref)
-                .whenDone(message -> {
-                    channel.unansweredReceives--;
-                    if (message.isEmpty()) channel.emptyAt = Math.max(channel.emptyAt, began);
-                    message.ifPresentOrElse(taken -> open(program, channel, taken, began), empty);
-                })
-                .whenRefused(_ -> channel.unansweredReceives--));
+                        "receive",
+                        scope -> {
+                            var receive = scope.async().receive(ref, wait);
+                            if (cancels)
+                                program.process().schedule(program.random.below(5 * MS), () -> receive.cancel(false));
+                            // A program that has begun to close is told of no outcome, but may still be given a
+                            // message.
+                            program.when(receive, got -> received(program, channel, got, began, ifEmpty), _ -> {});
+                            return receive.exceptionallyCompose(failure -> failure instanceof CancellationException
+                                    ? completedFuture(Optional.empty())
+                                    : receive);
+                        },
+                        ref)
+                .whenDone(got -> got.ifPresent(message -> program.keep(message.ref(0)))));
     }
 
-    private void open(SimulatedProgram program, Channel channel, Message message, long began) {
-        int number = Reader.of(message.bytes()).i32();
-        SentMessage sent = channel.messages.get(number);
-        Ref enclosed = message.ref(0);
-        if (sent.wasTaken()) fail("a message was taken twice", channel, number);
-        if (sent.enclosed == UNKNOWN ? enclosed == null : sent.enclosed != (enclosed == null ? 0 : enclosed.id()))
-            fail("a message was altered", channel, number);
-        // What the auditor finds has been in the channel all along. Any other program may have taken it much earlier.
-        if (channel.auditing && sent.acknowledged && sent.acknowledgedAt < channel.emptyAt)
-            fail("a receive found nothing while a message was waiting", channel, number);
-        sent.receiveBegan = began;
-        sent.receiveEnded = ++clock;
-        program.keep(enclosed);
+    private void received(
+            SimulatedProgram program, Channel channel, Optional<Message> got, long began, Runnable ifEmpty) {
+        if (got.isEmpty()) {
+            channel.history.foundNothing(began);
+            ifEmpty.run();
+            return;
+        }
+        Delivery delivery = channel.noteDelivery(got.get(), got, began);
+        delivery.effect = Effect.IN_DOUBT;
+        delivery.hasReceiverEnded = () -> program.hasEnded() || program.hasExpired();
     }
 
-    /** Takes a step towards emptying every channel. True if they are. */
+    /** Leases a few messages, and perhaps outstays the lease. It acknowledges some, and leaves the rest to its scope's close. */
+    private final class Leasing {
+        private final SimulatedProgram program;
+        private final Channel channel;
+        private final Ref ref;
+        private final Duration wait;
+        private final int leaseMs;
+        private final long began;
+        private final WorkloadCall<@Nullable Void> call;
+        private List<Delivery> acknowledged = List.of();
+
+        Leasing(SimulatedProgram program, Channel channel, Ref ref, Duration wait) {
+            this.program = program;
+            this.channel = channel;
+            this.ref = ref;
+            this.wait = wait;
+            leaseMs = program.random.oneOf(5, 40, 600_000);
+            began = channel.history.now();
+            call = new WorkloadCall<>("lease", this::lease, ref);
+        }
+
+        void start() {
+            call.attempts = 1;
+            program.start(call.whenDone(_ -> acknowledged.forEach(delivery -> delivery.effect = Effect.DONE))
+                    .whenRefused(refusal -> {
+                        acknowledged.forEach(delivery -> delivery.effect = Effect.NONE);
+                        if (refusal instanceof LeaseEndedException && 2 * (world.nowNs() - call.startNs) < leaseMs * MS)
+                            world.fail("a lease ended before its time", program + " at " + channel.root);
+                    }));
+        }
+
+        private CompletableFuture<@Nullable Void> lease(Scope scope) {
+            return scope.async()
+                    .lease(ref, program.random.oneOf(1, 1, 3), Duration.ofMillis(leaseMs), wait)
+                    .thenCompose(leases -> {
+                        if (leases.isEmpty()) channel.history.foundNothing(began);
+                        List<Delivery> deliveries =
+                                leases.stream().map(this::note).toList();
+                        return program.dawdle(100 * MS).thenCompose(_ -> finish(scope, leases, deliveries));
+                    });
+        }
+
+        private Delivery note(LeasedMessage<Message> lease) {
+            program.read(call, lease.message().ref(0));
+            return channel.noteDelivery(lease.message(), this, began);
+        }
+
+        /** Those at the end, so that messages also leave from the middle of the queue. */
+        private CompletableFuture<@Nullable Void> finish(
+                Scope scope, List<LeasedMessage<Message>> leases, List<Delivery> deliveries) {
+            int from = Math.min(leases.size(), program.random.oneOf(0, 0, 0, 1, 3));
+            if (from > 0 && program.random.chance(50)) leases.getFirst().release();
+            if (from == leases.size() || program.hasEnded()) return completedFuture(null);
+            program.keep(leases.getLast().message().ref(0));
+            acknowledged = deliveries.subList(from, leases.size());
+            acknowledged.forEach(delivery -> delivery.effect = Effect.IN_DOUBT);
+            return scope.async().acknowledge(leases.subList(from, leases.size()));
+        }
+    }
+
+    /** Takes a step towards emptying every channel, and reading what the jobs have done. True if there is none left. */
     boolean audit(SimulatedProgram auditor) {
         for (Channel channel : channels) {
-            if (channel.drained || channel.messages.isEmpty()) continue;
-            channel.auditing = true;
-            receive(auditor, channel, 0, () -> channel.drained = true);
+            if (channel.isDrained || channel.history.isEmpty()) continue;
+            Ref ref = channel.find(auditor);
+            if (ref != null) receive(auditor, channel, ref, Duration.ZERO, false, () -> channel.isDrained = true);
             return false;
         }
-        return true;
+        return jobs.audit(auditor);
     }
 
     void check() {
-        for (Channel channel : channels) {
-            int excused = channel.unansweredReceives;
-            for (int number = 0; number < channel.messages.size(); number++) {
-                SentMessage sent = channel.messages.get(number);
-                if (sent.wasTaken() && sent.refused) fail("a refused message arrived", channel, number);
-                if (sent.wasTaken() && wasOvertaken(channel, number)) fail("a message was overtaken", channel, number);
-                if (channel.drained && sent.acknowledged && !sent.wasTaken() && excused-- == 0)
-                    fail("an acknowledged message was lost", channel, number);
-            }
-        }
-    }
-
-    private static boolean wasOvertaken(Channel channel, int number) {
-        SentMessage sent = channel.messages.get(number);
-        return channel.messages.subList(number, channel.messages.size()).stream()
-                .anyMatch(later -> later.sender == sent.sender
-                        && sent.isOrdered
-                        && later.wasTaken()
-                        && later.receiveEnded < sent.receiveBegan);
-    }
-
-    private void fail(String kind, Channel channel, int number) {
-        world.fail(kind, "message " + number + " of " + channel.root + ", from " + channel.messages.get(number).sender);
+        for (Channel channel : channels) channel.history.check(channel.isDrained);
     }
 }

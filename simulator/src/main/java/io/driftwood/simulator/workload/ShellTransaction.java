@@ -116,9 +116,7 @@ final class ShellTransaction {
     }
 
     private @Nullable Ref came(@Nullable Ref ref) {
-        if (ref == null) return null;
-        program.received(ref);
-        call.read.add(ref.id());
+        program.read(call, ref);
         return ref;
     }
 

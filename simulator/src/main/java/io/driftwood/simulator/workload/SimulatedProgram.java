@@ -9,6 +9,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.ExpiredException;
 import io.driftwood.client.FreedException;
+import io.driftwood.client.LeaseEndedException;
 import io.driftwood.client.NoTicketException;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
@@ -148,7 +149,7 @@ public final class SimulatedProgram {
             case BadArgumentException bad
             when writesToImmutable(call) || (hasExpired() && writesToFreed(call)) -> call.refused.accept(bad);
             case BadArgumentException _, ClosedException _ -> world.fail("a sound call was rejected", detail);
-            case RefusedException _, ConflictException _, NoTicketException _ ->
+            case RefusedException _, ConflictException _, NoTicketException _, LeaseEndedException _ ->
                 call.refused.accept((DriftwoodException) thrown);
             case ExpiredException expiry -> {
                 if (!hasExpired()) world.fail("a live program was told that it had expired", detail);
@@ -218,6 +219,13 @@ public final class SimulatedProgram {
         if (hasExpired()) return;
         if (!context.shadows.contains(ref.id())) world.fail("a reply brought a freed object", this + " got " + ref);
         context.receiving.accept(ref.id());
+    }
+
+    /** The same for one that a call holds until it has ended. */
+    void read(WorkloadCall<?> call, @Nullable Ref ref) {
+        if (ref == null) return;
+        received(ref);
+        call.read.add(ref.id());
     }
 
     private Handle hold(Ref ref) {

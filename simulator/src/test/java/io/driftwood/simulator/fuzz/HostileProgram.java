@@ -148,7 +148,7 @@ final class HostileProgram implements Actor {
 
     private static String signature(Op op) {
         return switch (op) {
-            case READ, VISIT, LOCATE, TAKE -> "r";
+            case READ, VISIT, LOCATE -> "r";
             case FOLLOW -> "rp";
             case GET_REF, GET_LONG, GET_BYTES -> "ri";
             case EXPECT_REF, SET_REF, SWAP_REF -> "rir";
@@ -156,10 +156,12 @@ final class HostileProgram implements Actor {
             case EXPECT_TYPE -> "rh";
             case GET_ROOT -> "s";
             case LIST_ROOTS -> "si";
-            case GET_FATE -> "ini";
+            case LEASE -> "rhn";
+            case ACKNOWLEDGE -> "rri";
+            case RELEASE -> "ri";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
-            case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK -> "ro";
+            case FILL, POST, EXPECT_IMAGE, SET_IMAGE -> "ro";
             case GET_ENTRY -> "rsp";
             case EXPECT_ENTRY, EXPECT_ENTRY_FITS -> "rsr";
             case SET_ENTRY, SWAP_ENTRY -> "rszr";

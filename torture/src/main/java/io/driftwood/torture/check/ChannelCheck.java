@@ -5,17 +5,20 @@ import io.driftwood.torture.record.CallOutcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Checks one channel as a linearizable queue of messages that are never repeated, which is more than "in order for
- * each sender". A {@code take} that finds it empty has the result 0.
+ * Checks one channel as a linearizable queue, which is more than "in order for each sender". A message that is marked as a
+ * repeat was leased by some earlier call, so it has no place in that order. A {@code take} that finds it empty has the result 0.
  */
 public final class ChannelCheck {
     private final Map<Long, Call> sends = new HashMap<>();
     private final Map<Long, Call> takes = new HashMap<>();
+    private final Set<Long> repeated = new HashSet<>();
     private final List<Call> calls;
 
     private ChannelCheck(List<Call> calls) {
@@ -27,9 +30,13 @@ public final class ChannelCheck {
         return check.match().or(check::order).or(check::sendersOrder);
     }
 
-    /** Only that each message which arrived was sent, and arrived once. */
+    /** Only that each message which arrived was sent, and arrived once unless it was marked as a repeat. */
     static Optional<Violation> checkArrivals(List<Call> calls) {
         return new ChannelCheck(calls).match();
+    }
+
+    static boolean isRepeat(Call take) {
+        return take.expect() == 1;
     }
 
     private Optional<Violation> match() {
@@ -44,6 +51,10 @@ public final class ChannelCheck {
                 return violation(Promise.CHANNELS, "a message arrived before it was sent", take, send);
             if (send.outcome() == CallOutcome.REFUSED)
                 return violation(Promise.OUTCOMES, "a message that was refused arrived", send, take);
+            if (isRepeat(take)) {
+                repeated.add(take.result());
+                continue;
+            }
             Call other = takes.put(take.result(), take);
             if (other != null) return violation(Promise.CHANNELS, "a message arrived twice", send, other, take);
         }
@@ -59,7 +70,7 @@ public final class ChannelCheck {
         List<Horizon> horizons = new ArrayList<>();
         List<Call> openTakes = new ArrayList<>();
         for (Call take : calls) {
-            if (!take.op().equals("take")) continue;
+            if (!take.op().equals("take") || isRepeat(take)) continue;
             Call send = sends.get(take.result());
             if (take.isDone()) horizons.add(new Horizon(send == null ? take.start() : send.start(), take));
             else if (take.outcome().isOpen()) openTakes.add(take);
@@ -78,6 +89,7 @@ public final class ChannelCheck {
             for (; next < confirmed.size() && confirmed.get(next).end() < horizon.sentBefore(); next++) {
                 Call take = takes.get(confirmed.get(next).value());
                 if (take == null) {
+                    if (repeated.contains(confirmed.get(next).value())) continue;
                     missing++;
                     lastMissing = confirmed.get(next);
                 } else if (lastTake == null || take.start() > lastTake.start()) {

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Checks a channel whose receives are given up, so that messages go back. Each arrives once, and once the channel has been
+ * Checks a channel whose receives are given up, so that messages are released. Each arrives once unless marked, and once the channel has been
  * emptied, one may be missing only for a take that said it may have had an effect.
  */
 final class ParcelCheck {

@@ -47,8 +47,12 @@ public final class ShellCheck {
     }
 
     /** The nth pick of a pea can't end before its nth put began. */
-    private static void checkNotCopied(long pea, List<Call> puts, List<Call> picks, List<Violation> violations) {
-        picks.sort(Comparator.comparingLong(Call::end));
+    private static void checkNotCopied(long pea, List<Call> puts, List<Call> allPicks, List<Violation> violations) {
+        // A repeat may have been picked before, by a player that died before its acknowledgement had left.
+        List<Call> picks = allPicks.stream()
+                .filter(pick -> !ChannelCheck.isRepeat(pick))
+                .sorted(Comparator.comparingLong(Call::end))
+                .toList();
         for (int n = 0; n < picks.size(); n++) {
             if (n < puts.size() && puts.get(n).start() <= picks.get(n).end()) continue;
             violations.add(new Violation(

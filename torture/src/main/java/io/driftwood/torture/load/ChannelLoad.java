@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,19 @@ final class ChannelLoad {
             Ref channel,
             Duration wait,
             ToLongFunction<Message> result) {
-        return session.call(entry.announce(), Message.class, () -> receive(scope, channel, wait), result);
+        return record(session, entry, () -> receive(scope, channel, wait), result);
+    }
+
+    /** A take's {@code expect} is 1 if its message is marked as a repeat. */
+    static Optional<Message> record(
+            RecordingSession session,
+            Entry entry,
+            Supplier<@Nullable Message> receive,
+            ToLongFunction<Message> result) {
+        return session.call(entry.announce(), Message.class, receive, message -> {
+            entry.expect(message.isRepeat() ? 1 : 0);
+            return result.applyAsLong(message);
+        });
     }
 
     private static @Nullable Message receive(Scope scope, Ref channel, Duration wait) {

@@ -3,12 +3,9 @@ package io.driftwood.torture.load;
 import io.driftwood.client.Message;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
-import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
-import io.driftwood.torture.record.Recorder.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,15 +43,7 @@ final class Visitor {
             session.atRate(15, scope -> receiveAndCancel(scope, parts.getFirst()));
         }));
         Clock.sleepMs(RecordingSession.random().nextInt(100, 2_000));
-        try {
-            session.closeAtOnce();
-        } catch (UnreturnedMessagesException e) {
-            for (var unreturned : e.messages()) {
-                Entry take = Departures.parcel(session.recorder(), "take");
-                if (unreturned.mayBeBack()) take.end(CallOutcome.UNKNOWN, 0);
-                else take.done(Payloads.check(unreturned.message().bytes()));
-            }
-        }
+        session.closeAtOnce();
     }
 
     private void add(Scope scope, Ref tally) {
@@ -89,9 +78,9 @@ final class Visitor {
     }
 
     private void take(Supplier<Optional<Message>> receive) {
-        session.call(
-                Departures.parcel(session.recorder(), "take").announce(),
-                Message.class,
+        ChannelLoad.record(
+                session,
+                Departures.parcel(session.recorder(), "take"),
                 () -> receive.get().orElse(null),
                 got -> Payloads.check(got.bytes()));
     }

@@ -86,6 +86,9 @@ class CheckerTest {
         breaks(CHANNELS, one, two, "4-5 mail take done result=2", "6-7 mail take done result=1");
         passes(one, two, "4-7 mail take done result=2", "6-7 mail take done result=1");
         breaks(CHANNELS, one, "4-5 mail take done", "6-7 mail take done result=1");
+        passes(one, "4-5 mail take done result=1", "6-7 mail take done result=1 expect=1");
+        passes(one, two, "4-5 mail take done result=2", "5-6 mail take done", "6-7 mail take done result=1 expect=1");
+        breaks(CHANNELS, "4-5 mail take done result=9 expect=1");
         breaks(CHANNELS, "4-5 mail take done result=9");
         String pair = "0-3 mail send done value=1\n1-3 mail send done value=2 expect=1";
         breaks(CHANNELS, pair, "4-5 mail take done result=2", "6-7 mail take done result=1");

@@ -8,10 +8,11 @@ import io.driftwood.wire.Writer;
  * The program is closing. It is answered by EXPIRED.
  *
  * @param boundary the one that it leaves behind, or 0 (Q4)
+ * @param holdsMessages it may still have leases, so the shards are to fence it at once (T2)
  */
-public record LeaveMessage(long boundary) implements MessageBody {
+public record LeaveMessage(long boundary, boolean holdsMessages) implements MessageBody {
     public static LeaveMessage read(Reader in) {
-        return new LeaveMessage(in.i64());
+        return new LeaveMessage(in.i64(), in.bool());
     }
 
     @Override
@@ -21,6 +22,6 @@ public record LeaveMessage(long boundary) implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(boundary);
+        out.i64(boundary).bool(holdsMessages);
     }
 }

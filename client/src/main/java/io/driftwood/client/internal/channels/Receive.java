@@ -1,18 +1,19 @@
 package io.driftwood.client.internal.channels;
 
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.common.Caller;
 import java.util.List;
 
-/** Whoever waits for a message. Its thread can give up at any moment, so each way of ending says whether it came in time (T2). */
-public interface Receive extends Caller<TakenMessage> {
-    boolean endWith(CallFailure failure);
+/** Whoever waits for messages. Its thread can give up at any moment. */
+public interface Receive {
+    /**
+     * It must have {@link HeldMessages} keep each of them. Their references are in its root set by now.
+     *
+     * @param messages none if none came in time
+     */
+    void take(List<HeldMessage> messages);
 
-    /** What an earlier program of this client took from the channel, and that can't all be given out. */
-    boolean endWith(List<StrandedMessage> messages);
+    /** It has had no effect, but that a message may later be marked as a repeat. */
+    void failed(CallFailure failure);
 
-    @Override
-    default void failed(CallFailure failure) {
-        endWith(failure);
-    }
+    boolean hasGivenUp();
 }

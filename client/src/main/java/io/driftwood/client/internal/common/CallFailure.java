@@ -17,6 +17,7 @@ public record CallFailure(Kind kind, String message, boolean mayHaveRun) {
         FREED,
         LOST,
         NO_TICKET,
+        LEASE_ENDED,
         EXPIRED,
         CLOSED,
         /** A node's reply made no sense. */

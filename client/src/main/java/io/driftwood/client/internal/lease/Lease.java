@@ -45,7 +45,7 @@ public final class Lease {
     private int id;
     private int lastEvicted;
 
-    private long boundaryLeft;
+    private LeaveMessage farewell = new LeaveMessage(0, false);
     private @Nullable Caller<Void> joining;
     private @Nullable Runnable leaving;
     private long giveUpNs;
@@ -137,7 +137,7 @@ public final class Lease {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
                 send(node, new RenewMessage(roots.handles()));
             }
-            case LEAVING -> send(node, new LeaveMessage(boundaryLeft));
+            case LEAVING -> send(node, farewell);
             case OUTSIDE, GONE -> {}
         }
     }
@@ -174,7 +174,8 @@ public final class Lease {
         encoder.identify(id, joined.key());
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = state == State.JOINING ? State.JOINED : State.LEAVING;
-        boundaryLeft = joined.boundary().id(); // if it is leaving already, it has had contact with nobody (Q4)
+        farewell = new LeaveMessage(
+                joined.boundary().id(), false); // if it is leaving already, it has had contact with nobody (Q4)
         heard(from);
         speak();
         mapChanged();
@@ -202,7 +203,7 @@ public final class Lease {
     }
 
     /** Runs the task when the directory has agreed, or has been out of reach too long; then the lease will run out. */
-    public void leave(CallFailure why, long boundary, Runnable then) {
+    public void leave(CallFailure why, LeaveMessage message, Runnable then) {
         failJoining(why);
         Runnable earlier = leaving;
         leaving = earlier == null
@@ -213,7 +214,7 @@ public final class Lease {
                 };
         if (state == State.JOINED) {
             state = State.LEAVING;
-            boundaryLeft = boundary;
+            farewell = message;
             giveUpNs = loop.now() + LEAVE_NS;
             speak();
         } else if (state == State.JOINING && coordinator.unanswered() > 0) {

@@ -48,11 +48,6 @@ public final class ProgramRoots implements RequestListener {
         }
     }
 
-    /** Whether it has begun its report for a later cycle than this, which would lack what it took over now (Q5). */
-    public boolean isPastCycle(long cycle) {
-        return report.cycle() > cycle;
-    }
-
     public void release(RootSet rootSet) {
         table.release(rootSet);
         if (rootSet.listed) updates.pollSoon();

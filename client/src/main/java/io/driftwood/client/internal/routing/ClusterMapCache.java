@@ -47,9 +47,6 @@ public final class ClusterMapCache {
 
     private boolean hasMetAnother;
 
-    /** The nodes that have refused it, or answered for another cluster, since its own last answered. */
-    private final Set<Link> shut = new LinkedHashSet<>();
-
     public ClusterMapCache(
             ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds, long cluster) {
         this.cluster = cluster;
@@ -158,7 +155,6 @@ public final class ClusterMapCache {
     public boolean received(Link from, ClusterMap map) {
         if (cluster == 0) cluster = map.cluster();
         if (map.cluster() == cluster) {
-            shut.clear();
             boolean isNews = routes.update(map);
             olderMap = isNews ? ClusterMap.EMPTY : map;
             return isNews;
@@ -168,22 +164,12 @@ public final class ClusterMapCache {
                     "The node at {} is now of another cluster, which this client will never use. If its own was replaced or restored, connect anew",
                     from);
         hasMetAnother = true;
-        turnedAwayBy(from);
         return false;
     }
 
     /** Any node that has a cluster answers this. */
     public void askForAnyVersion(String address) {
         network.link(address).send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(cluster, 0)));
-    }
-
-    public void turnedAwayBy(Link node) {
-        shut.add(node);
-    }
-
-    /** Whether every one of these has turned it away. One that is silent may be its own, and come back. */
-    public boolean isShutOutBy(List<String> addresses) {
-        return !addresses.isEmpty() && addresses.stream().map(network::link).allMatch(shut::contains);
     }
 
     /** Whether a node of another cluster has answered. */

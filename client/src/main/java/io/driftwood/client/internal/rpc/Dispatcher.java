@@ -389,6 +389,10 @@ public final class Dispatcher implements OutcomeHandler {
             case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "something had changed since it was read"));
             case NO_TICKET ->
                 fail(request, new CallFailure(Kind.NO_TICKET, "the ticket is spent, or its life has ended"));
+            case LEASE_ENDED ->
+                fail(
+                        request,
+                        new CallFailure(Kind.LEASE_ENDED, "the message's lease had ended before it was acknowledged"));
             case WRONG_TYPE -> fail(request, new CallFailure(Kind.WRONG_TYPE, in.string()));
             case BAD_ARGUMENT -> fail(request, CallFailure.badArgument(in.string()));
             case OK -> throw new AssertionError(outcome);

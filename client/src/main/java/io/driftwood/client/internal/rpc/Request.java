@@ -231,16 +231,6 @@ public abstract class Request {
         return deadlineNs;
     }
 
-    /** Whether it has been sent, and not turned down since. */
-    public final boolean hasLeft() {
-        return sent;
-    }
-
-    /** Whether {@link #onOverdue} has been called. */
-    protected final boolean isOverdue() {
-        return overdue;
-    }
-
     /** How many references it holds. */
     public final int refCount() {
         return count;

@@ -26,9 +26,14 @@ public sealed interface Access {
         return true;
     }
 
-    /** X6: whether it cannot be prepared, and so decides which shard is the home. */
-    default boolean needsHome() {
-        return object() == Refs.NULL;
+    /** A channel takes no part in what a transaction reads, queues for, or places its new objects beside. */
+    default boolean isOnChannel() {
+        return this instanceof Send || this instanceof Acknowledge;
+    }
+
+    /** Whether it reads or changes fields. A participant is told to lock such objects, and takes any other lock by itself (X5). */
+    default boolean isOnFields() {
+        return object() != Refs.NULL && !isOnChannel();
     }
 
     /** The reference that it stores, or NULL. */
@@ -36,8 +41,9 @@ public sealed interface Access {
         return Refs.NULL;
     }
 
-    /** Whether it clears a reference, an entry or a named root. */
+    /** Whether it clears a reference, an entry or a named root, or removes a message. */
     default boolean unlinks() {
+        if (this instanceof Acknowledge) return true;
         return (this instanceof SetRef || this instanceof PutEntry || this instanceof SetRoot) && stored() == Refs.NULL;
     }
 
@@ -182,16 +188,19 @@ public sealed interface Access {
         }
     }
 
-    /** @param stored the message, which is a new object at the home shard */
+    /** @param stored the message, which is a new object on the channel's shard */
     record Send(long object, long stored) implements Access {
-        @Override
-        public boolean needsHome() {
-            return true;
-        }
-
         @Override
         public void addTo(Request request, LongUnaryOperator resolve) {
             begin(request, Op.SEND, object).ops.i64(resolve.applyAsLong(stored));
+        }
+    }
+
+    /** T2: removes a leased message from the channel, unless that lease has ended. */
+    record Acknowledge(long object, long cell, int attempt) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.ACKNOWLEDGE, object).ops.i64(cell).i32(attempt);
         }
     }
 

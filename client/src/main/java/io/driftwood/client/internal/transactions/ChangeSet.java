@@ -5,6 +5,7 @@ import io.driftwood.wire.Refs;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject> created) {
     /**
-     * @param place null for the home shard. A neighbour may be the name of an earlier new object
+     * @param place null for the shard of what the transaction changes. A neighbour may be the name of an earlier new object
      * @param image may hold names
      */
     public record NewObject(@Nullable Where place, byte[] image) {}
@@ -42,6 +43,15 @@ public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject>
                 .mapToLong(Access::object)
                 .distinct()
                 .toArray();
+    }
+
+    /** X6: whether all that it sends is sure to be in the deciding write. A send is prepared only if the home must be elsewhere. */
+    public boolean sendsOnlyAtHome() {
+        return LongStream.of(channels()).map(Refs::shard).distinct().count() <= 1 && !changesRoots();
+    }
+
+    boolean changesRoots() {
+        return writes.stream().anyMatch(Access.SetRoot.class::isInstance);
     }
 
     public boolean sends() {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which shard gets which part of a {@link ChangeSet}, going by where objects were last seen, and the requests that say so. */
@@ -52,6 +53,8 @@ final class CommitPlan implements LongUnaryOperator {
     Where unplaced;
 
     int home = ShardSelector.NONE;
+    /** Where new objects go unless they have a place. It would be the home if the transaction used no channel. */
+    private int mainShard = ShardSelector.NONE;
     /** X1: whether the home shard delivers other shards' new objects. Otherwise they are written first. */
     private boolean posts;
 
@@ -67,8 +70,7 @@ final class CommitPlan implements LongUnaryOperator {
     /** Returns what is wrong, if anything is. The plan is of no use either if it leaves something {@link #unplaced}. */
     @Nullable
     CallFailure route(IntPredicate mayPostAt) {
-        if (!chooseHome())
-            return CallFailure.badArgument("a transaction's channels and named roots must all be on one shard");
+        chooseHome();
         for (Access read : changes.reads()) assign(read);
         for (Access write : changes.writes()) assign(write);
         unplaced = placeNewObjects();
@@ -81,38 +83,45 @@ final class CommitPlan implements LongUnaryOperator {
         if (!takesLocks()) return null;
         for (List<Access> accesses : participants.values()) {
             int count = locks(accesses).size();
+            for (Access access : accesses) if (!access.isOnFields()) count++;
             if (count > Limit.TRANSACTION_LOCKS.max())
                 return CallFailure.badArgument(Limit.TRANSACTION_LOCKS.exceededBy(count));
         }
         return null;
     }
 
-    /** The home takes no locks, so it had best be a shard that is written. False if there can be none. */
-    private boolean chooseHome() {
+    /** The home takes no locks, so it had best be the shard where they would cost most. */
+    private void chooseHome() {
         List<Access> writes = changes.writes();
-        if (!homeAsNeededBy(writes) || !homeAsNeededBy(changes.reads())) return false;
+        int firstWritten = firstShard(writes, Access::isOnFields);
+        int roots = firstShard(writes, CommitPlan::isOnRoot);
         // X5: anywhere else a write needs room for a before-image, even if it frees some.
-        for (int i = 0; i < writes.size() && home == ShardSelector.NONE; i++)
-            if (selector.isShortOfRoom(shardOf(writes.get(i)))) home = shardOf(writes.get(i));
-        List<Access> best = writes.isEmpty() ? changes.reads() : writes;
-        if (home == ShardSelector.NONE && !best.isEmpty()) home = shardOf(best.get(0));
-        return true;
+        int crowded = firstShard(writes, write -> write.isOnFields() && selector.isShortOfRoom(shardOf(write)));
+        mainShard =
+                either(either(roots, firstShard(changes.reads(), CommitPlan::isOnRoot)), either(crowded, firstWritten));
+        mainShard = either(mainShard, firstShard(changes.reads(), Access::isOnFields));
+
+        // A change of a root cannot be prepared, and a prepared send holds up the channel's other senders.
+        home = either(roots, firstShard(writes, Access.Send.class::isInstance));
+        if (firstWritten == ShardSelector.NONE) home = either(home, firstShard(writes, Access::isOnChannel));
+        home = either(home, mainShard);
     }
 
-    private boolean homeAsNeededBy(List<Access> accesses) {
-        for (int i = 0; i < accesses.size(); i++) {
-            if (!accesses.get(i).needsHome()) continue;
-            int shard = shardOf(accesses.get(i));
-            if (home != ShardSelector.NONE && home != shard) return false;
-            home = shard;
-        }
-        return true;
+    private int firstShard(List<Access> accesses, Predicate<Access> counts) {
+        for (int i = 0; i < accesses.size(); i++) if (counts.test(accesses.get(i))) return shardOf(accesses.get(i));
+        return ShardSelector.NONE;
+    }
+
+    private static int either(int shard, int otherwise) {
+        return shard != ShardSelector.NONE ? shard : otherwise;
+    }
+
+    private static boolean isOnRoot(Access access) {
+        return access.object() == Refs.NULL;
     }
 
     private int shardOf(Access access) {
-        return access.object() == Refs.NULL
-                ? selector.choose(Where.ROOTS)
-                : Refs.shard(forwarding.locationOf(access.object()));
+        return isOnRoot(access) ? selector.choose(Where.ROOTS) : Refs.shard(forwarding.locationOf(access.object()));
     }
 
     private void assign(Access access) {
@@ -124,39 +133,57 @@ final class CommitPlan implements LongUnaryOperator {
     /** Returns a place for which there is no shard, if there is one. */
     private @Nullable Where placeNewObjects() {
         int anywhere = ShardSelector.NONE;
+        BitSet inMessages = placeMessages();
         for (int name = 0; name < shards.length; name++) {
+            if (inMessages.get(name)) continue;
             Where place = changes.created().get(name).place();
-            if (place == null) place = home == ShardSelector.NONE ? Where.ANYWHERE : null;
+            if (place == null) place = mainShard == ShardSelector.NONE ? Where.ANYWHERE : null;
             if (place == null) {
-                shards[name] = orRoomier(name, home);
-            } else if (place.kind() == Where.Kind.NEAR && Refs.isName(place.value())) {
+                shards[name] = orRoomier(mainShard);
+            } else if (isNearNewObject(place)) {
                 shards[name] = shards[Refs.slot(place.value())];
             } else if (place.kind() == Where.Kind.ANYWHERE) {
                 if (anywhere == ShardSelector.NONE) anywhere = selector.choose(place);
                 shards[name] = anywhere;
                 chosen.set(anywhere);
             } else if (place.kind() == Where.Kind.NEAR || place.kind() == Where.Kind.PREFERRED) {
-                shards[name] = orRoomier(name, selector.choose(place));
+                shards[name] = orRoomier(selector.choose(place));
             } else {
                 shards[name] = selector.choose(place);
             }
             if (shards[name] == ShardSelector.NONE) return place;
-            if (home == ShardSelector.NONE) home = shards[name];
+            mainShard = either(mainShard, shards[name]);
+            home = either(home, shards[name]);
         }
         return null;
     }
 
-    /** A message must be on its channel's shard. Any other object need not be where it would be quickest to reach. */
-    private int orRoomier(int name, int preferred) {
-        int shard = selector.orRoomier(preferred);
-        if (shard != preferred && isMessage(name)) return preferred;
-        chosen.set(shard);
-        return shard;
+    /** A message must be on its channel's shard, and its parts go with it. Returns the names of both. */
+    private BitSet placeMessages() {
+        BitSet placed = new BitSet(0);
+        for (int i = 0; i < changes.writes().size(); i++) {
+            if (!(changes.writes().get(i) instanceof Access.Send send)) continue;
+            shards[Refs.slot(send.stored())] = shardOf(send);
+            placed.set(Refs.slot(send.stored()));
+        }
+        for (int name = 0; name < shards.length && !placed.isEmpty(); name++) {
+            Where place = changes.created().get(name).place();
+            if (place == null || !isNearNewObject(place) || !placed.get(Refs.slot(place.value()))) continue;
+            shards[name] = shards[Refs.slot(place.value())];
+            placed.set(name);
+        }
+        return placed;
     }
 
-    private boolean isMessage(int name) {
-        return changes.writes().stream()
-                .anyMatch(write -> write instanceof Access.Send && write.stored() == Refs.name(name));
+    private static boolean isNearNewObject(Where place) {
+        return place.kind() == Where.Kind.NEAR && Refs.isName(place.value());
+    }
+
+    /** An object need not be where it would be quickest to reach. */
+    private int orRoomier(int preferred) {
+        int shard = selector.orRoomier(preferred);
+        chosen.set(shard);
+        return shard;
     }
 
     /** Whether it puts a new object on that shard which another plan would now put elsewhere. */
@@ -201,9 +228,9 @@ final class CommitPlan implements LongUnaryOperator {
     private void blankWhatOtherShardsName() {
         for (int name = 0; name < shards.length; name++) blankIfNamedFrom(shards[name], image(name));
         for (int i = 0; i < atHome.size(); i++) blankIfNamedFrom(home, atHome.get(i));
-        // A participant's writes come before its new objects, so they count as another shard's.
+        // A participant's writes come before its new objects, so they count as another shard's. Its sends come after.
         for (List<Access> accesses : participants.values())
-            for (Access access : accesses) blankIfNamedFrom(ShardSelector.NONE, access);
+            for (Access access : accesses) if (!access.isOnChannel()) blankIfNamedFrom(ShardSelector.NONE, access);
     }
 
     private void blankIfNamedFrom(int shard, Access access) {
@@ -290,9 +317,10 @@ final class CommitPlan implements LongUnaryOperator {
             });
             if (hasTurn) request.op(Op.IGNORE_CLAIMS);
         }
-        for (Access access : accesses) access.addTo(request, this);
+        for (Access access : accesses) if (!(access instanceof Access.Send)) access.addTo(request, this);
         for (int name = 0; name < shards.length; name++)
             if (shards[name] == shard) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
+        for (Access access : accesses) if (access instanceof Access.Send) access.addTo(request, this);
     }
 
     private boolean unlinksAndMakesNothing() {
@@ -302,7 +330,8 @@ final class CommitPlan implements LongUnaryOperator {
     /** For each object, whether its lock is exclusive. */
     private static Map<Long, Boolean> locks(List<Access> accesses) {
         Map<Long, Boolean> locks = new LinkedHashMap<>();
-        for (Access access : accesses) locks.merge(access.object(), access.writes(), Boolean::logicalOr);
+        for (Access access : accesses)
+            if (access.isOnFields()) locks.merge(access.object(), access.writes(), Boolean::logicalOr);
         return locks;
     }
 

@@ -119,7 +119,7 @@ public final class Contention {
         }
 
         private void note(Access access) {
-            if (access instanceof Access.Send || access instanceof Access.ExpectType) return;
+            if (access.isOnChannel() || access instanceof Access.ExpectType) return;
             long claimed = access.claimed();
             if (objects.size() < Limit.CLAIMED_OBJECTS.max() || objects.containsKey(claimed))
                 objects.merge(claimed, access.writes(), Boolean::logicalOr);

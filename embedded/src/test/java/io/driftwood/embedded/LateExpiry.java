@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
-/** An expiry that the client hears of only when what its program held is no longer kept (Q5), as after a long pause. */
-final class LateSuccessor {
-    private LateSuccessor() {}
+/** An expiry that the client hears of only when all that only its program held has been collected, as after a long pause. */
+final class LateExpiry {
+    private LateExpiry() {}
 
     /** Returns when the client has joined again. */
     static void expire(Driftwood heap, Operator operator) {

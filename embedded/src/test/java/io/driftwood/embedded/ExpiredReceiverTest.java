@@ -12,11 +12,8 @@ import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
-import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,10 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 
-/** Promise 10, for the messages that a program has taken for nobody when it expires. */
+/** Promise 10, for the messages that a program has leased for nobody when it expires. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class InheritedMessagesTest {
+class ExpiredReceiverTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** Five, so that a shard can stop while the directory goes on. */
@@ -76,8 +73,8 @@ class InheritedMessagesTest {
         return rejoined;
     }
 
-    /** Leaves the take in the log of the shard's leader, which can't commit it until the nodes that are returned resume. */
-    private List<EmbeddedNode> abandonUnansweredTake(Driftwood consumer, String name) throws InterruptedException {
+    /** Leaves the request in the log of the shard's leader, which can't commit it until the nodes that are returned resume. */
+    private List<EmbeddedNode> abandonUnansweredReceive(Driftwood consumer, String name) throws InterruptedException {
         cluster.awaitSettled();
         Scope theirs = consumer.scope(PATIENCE);
         Ref channel = requireNonNull(theirs.getRoot(name));
@@ -94,7 +91,7 @@ class InheritedMessagesTest {
                 .toList();
         followers.forEach(EmbeddedNode::pause);
         var receive = theirs.async().receive(channel, PATIENCE);
-        // By the second of these, a turn has ended since the call, and so the take has left.
+        // By the second of these, a turn has ended since the call, and so the request has left.
         for (int turns = 0; turns < 2; turns++)
             consumer.after(Duration.ofMillis(1)).join();
         assertTrue(receive.cancel(false));
@@ -102,101 +99,80 @@ class InheritedMessagesTest {
     }
 
     @Test
-    void aSuccessorPutsBackWhatAnUnansweredTakeTook() throws Exception {
+    void whatAnUnansweredRequestLeasedComesBack() throws Exception {
         Ref channel = openChannel("unanswered");
         try (Driftwood consumer = cluster.connect()) {
-            var followers = abandonUnansweredTake(consumer, "unanswered");
+            var followers = abandonUnansweredReceive(consumer, "unanswered");
             var rejoined = nextRejoin(consumer);
             cluster.expire(consumer);
             rejoined.join();
             followers.forEach(EmbeddedNode::resume);
         }
+        cluster.awaitCollection();
         assertEquals(List.of(1L, 2L), drain(channel));
     }
 
     @Test
-    void aClientThatExpiresWhileItIsClosingJoinsAgainForThat() throws Exception {
+    void soItDoesIfTheClientExpiresWhileItIsClosing() throws Exception {
         Ref channel = openChannel("closing");
         Driftwood consumer = cluster.connect();
-        var followers = abandonUnansweredTake(consumer, "closing");
-        int first = consumer.programId();
+        var followers = abandonUnansweredReceive(consumer, "closing");
         var closed = consumer.closeAsync();
         cluster.expire(consumer);
-        while (consumer.programId() == first && !closed.isDone()) Thread.sleep(10);
         followers.forEach(EmbeddedNode::resume);
         closed.join();
+        cluster.awaitCollection();
         assertEquals(List.of(1L, 2L), drain(channel));
     }
 
     @Test
-    void whatWasInHandGoesBackBeforeTheJvmExits() throws Exception {
-        Ref channel = openChannel("plain");
-        scope.send(channel, Draft.of().longs(1));
-        scope.send(channel, Draft.of().longs(2));
-        assertEquals(List.of(), expireAndExit("plain"));
-        assertEquals(List.of(1L, 2L), drain(channel));
+    void whatWasInHandIsWholeAfterTheJvmHasExited() throws Exception {
+        assertWholeAfterExpiryAndExit("prompt");
     }
 
     @Test
-    void orIfItPointsToObjectsThatAreNoLongerKeptItGoesToTheHandlerOfUncaughtExceptions() throws Exception {
-        Ref channel = openChannel("pointing" + Heir.LATE);
-        scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-        assertEquals(List.of("unreturned 1"), expireAndExit("pointing" + Heir.LATE));
-        assertEquals(List.of(), drain(channel));
-    }
-
-    @Test
-    void andIfThereIsNoHandlerItGoesBackAllTheSame() throws Exception {
-        Ref channel = openChannel(Heir.UNHANDLED);
-        scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-        expireAndExit(Heir.UNHANDLED);
-        assertEquals(List.of(1L), drain(channel));
-    }
-
-    @Test
-    @KnownBug("tester-out4-1")
     void evenIfTheClientJoinsAgainLate() throws Exception {
-        Ref channel = openChannel(Heir.UNHANDLED + Heir.LATE);
-        scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-        expireAndExit(Heir.UNHANDLED + Heir.LATE);
-        assertEquals(List.of(1L), drain(channel));
+        assertWholeAfterExpiryAndExit("paused" + Receiver.LATE);
     }
 
-    /** Returns what the consumer's handler printed. */
-    private List<String> expireAndExit(String name) throws Exception {
+    /** The first message has the only reference to its enclosure. */
+    private void assertWholeAfterExpiryAndExit(String name) throws Exception {
+        Ref channel = openChannel(name);
+        try (Scope brief = sender.scope(PATIENCE)) {
+            brief.send(channel, Draft.of().refs(brief.allocate(Draft.of().longs(7))));
+        }
+        scope.send(channel, Draft.of().longs(2));
+        expireAndExit(name);
+        cluster.awaitCollection();
+        Message first = scope.receive(channel, Duration.ZERO).orElseThrow();
+        assertEquals(7, scope.getLong(requireNonNull(first.ref(0)), 0));
+        assertEquals(List.of(2L), drain(channel));
+    }
+
+    private void expireAndExit(String name) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(
-                List.of(java, "-cp", System.getProperty("java.class.path"), Heir.class.getName(), name));
+                List.of(java, "-cp", System.getProperty("java.class.path"), Receiver.class.getName(), name));
         command.addAll(cluster.seeds());
         Process consumer = new ProcessBuilder(command)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        try (BufferedReader out = consumer.inputReader()) {
-            List<String> lines =
-                    out.lines().filter(line -> line.startsWith("unreturned")).toList();
+        try {
             assertEquals(0, consumer.waitFor());
-            return lines;
         } finally {
             consumer.destroyForcibly();
         }
     }
 
     /** Is evicted while it reads the channel's first message, joins again, and leaves closing to the exit. */
-    static final class Heir {
+    static final class Receiver {
         /** How a channel's name ends if it is to hear of the eviction late. */
         static final String LATE = ", late";
 
-        /** How the name begins if it is to have no handler. */
-        static final String UNHANDLED = "unhandled";
-
-        private Heir() {}
+        private Receiver() {}
 
         static void main(String[] arguments) {
-            Thread.setDefaultUncaughtExceptionHandler((_, e) -> {
-                if (e instanceof UnreturnedMessagesException unreturned)
-                    unreturned.messages().forEach(each -> System.out.println("unreturned " + number(each.message())));
-            });
-            if (arguments[0].startsWith(UNHANDLED)) Thread.setDefaultUncaughtExceptionHandler(null);
             String[] seeds = List.of(arguments).subList(1, arguments.length).toArray(String[]::new);
             Driftwood heap = Driftwood.connect(seeds);
             Scope scope = heap.scope(PATIENCE);
@@ -209,7 +185,7 @@ class InheritedMessagesTest {
             taken.join();
             var rejoined = nextRejoin(heap);
             try (Operator operator = Operator.connect(Options.seeds(seeds))) {
-                if (arguments[0].endsWith(LATE)) LateSuccessor.expire(heap, operator);
+                if (arguments[0].endsWith(LATE)) LateExpiry.expire(heap, operator);
                 else operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
             }
             rejoined.join();

@@ -1,6 +1,5 @@
 package io.driftwood.embedded;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
@@ -11,7 +10,6 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.UnreturnedMessagesException;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.transport.Address;
@@ -33,9 +31,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A close with nobody to throw to, as at the JVM's exit, waits without limit only where that may save a message. */
+/** A close never waits long for a cluster that is not there, whatever messages its program has leased. */
 @Timeout(120)
-class UnattendedCloseTest {
+class CloseWithoutAClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final String OTHER = "other";
     private static final int HELLO_MAGIC = 0x54465244;
@@ -65,7 +63,7 @@ class UnattendedCloseTest {
     }
 
     private void assertClosesWithin(Duration limit) throws InterruptedException {
-        assertTrue(Thread.startVirtualThread(heap::closeUnattended).join(limit), "it is still closing");
+        assertTrue(Thread.startVirtualThread(heap::close).join(limit), "it is still closing");
     }
 
     private void replaceNodes(Path directory) {
@@ -81,13 +79,13 @@ class UnattendedCloseTest {
     }
 
     @Test
-    void notForATakeThatHasNoAnswer() throws Exception {
+    void notForAReceiveThatHasNoAnswer() throws Exception {
         cluster.nodes().forEach(EmbeddedNode::pause);
         var receive = scope.async().receive(channel, PATIENCE);
-        // By the second of these, a turn has ended since the call, and so the take has left.
+        // By the second of these, a turn has ended since the call, and so the request has left.
         for (int turns = 0; turns < 2; turns++) heap.after(Duration.ofMillis(1)).join();
         assertTrue(receive.cancel(false));
-        assertClosesWithin(PATIENCE);
+        assertClosesWithin(Duration.ofSeconds(20));
     }
 
     @Test
@@ -105,7 +103,7 @@ class UnattendedCloseTest {
             new Founding(operator, OTHER, PATIENCE, () -> {})
                     .found(cluster.seeds().getFirst());
         }
-        assertClosesWithin(PATIENCE);
+        assertClosesWithin(Duration.ofSeconds(20));
     }
 
     @Test
@@ -117,7 +115,7 @@ class UnattendedCloseTest {
             refusers.add(listener);
             Thread.startVirtualThread(() -> refuseAll(listener));
         }
-        assertClosesWithin(PATIENCE);
+        assertClosesWithin(Duration.ofSeconds(20));
     }
 
     /** Answers each hello as a node does that has had the token taken from its list. */
@@ -140,27 +138,5 @@ class UnattendedCloseTest {
                 // It will dial again.
             }
         }
-    }
-
-    /** As one does that calls {@code System.exit} while the JVM is exiting. */
-    @Test
-    void norForAHandlerThatNeverReturns() throws Exception {
-        takeInHand(Draft.of().refs(scope.allocate(Draft.of())));
-        LateSuccessor.expire(heap, cluster);
-
-        CompletableFuture<Throwable> handed = new CompletableFuture<>();
-        CompletableFuture<Void> testIsOver = new CompletableFuture<>();
-        var before = Thread.getDefaultUncaughtExceptionHandler();
-        Thread.setDefaultUncaughtExceptionHandler((_, e) -> {
-            handed.complete(e);
-            testIsOver.join();
-        });
-        try {
-            assertClosesWithin(PATIENCE);
-        } finally {
-            testIsOver.complete(null);
-            Thread.setDefaultUncaughtExceptionHandler(before);
-        }
-        assertEquals(1, ((UnreturnedMessagesException) handed.join()).messages().size());
     }
 }

@@ -1,0 +1,121 @@
+package io.driftwood.shard;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * T2: which messages of the shard's channels are leased, and to whom. It is replicated, and keeps nothing alive: a leased
+ * message is still linked in its channel. {@link ChannelQueues} gives the rules.
+ */
+final class LeaseTable {
+    /** The holder of a lease that has ended while a prepared transaction was acknowledging it. */
+    static final int NOBODY = 0;
+
+    static final long NO_END = Long.MAX_VALUE;
+
+    private static final int LEASE_BYTES = 4 * Long.BYTES + Integer.BYTES;
+    private static final int CURSOR_BYTES = 2 * Long.BYTES;
+
+    private final TreeMap<Long, CellLease> byCell = new TreeMap<>();
+    private final TreeSet<CellLease> byEnd =
+            new TreeSet<>(Comparator.comparingLong(CellLease::endMs).thenComparingLong(CellLease::cell));
+    private final TreeMap<Integer, Integer> countByHolder = new TreeMap<>();
+
+    /** By channel: a cell that is leased, as all before it are. The search for a waiting message begins after it. */
+    private final TreeMap<Long, Long> cursors = new TreeMap<>();
+
+    /**
+     * @param previous the cell before it in the queue, or null. Cells link only forwards, and this spares an acknowledgement a search
+     * @param endMs by the shard's clock
+     */
+    record CellLease(long cell, long channel, long previous, int holder, long endMs) {
+        CellLease after(long newPrevious) {
+            return new CellLease(cell, channel, newPrevious, holder, endMs);
+        }
+
+        CellLease withoutHolder() {
+            return new CellLease(cell, channel, previous, NOBODY, NO_END);
+        }
+    }
+
+    @Nullable
+    CellLease of(long cell) {
+        return byCell.get(cell);
+    }
+
+    int count() {
+        return byCell.size();
+    }
+
+    /** Promise 15: no one program may take all the places. Null if it may have another. */
+    @Nullable
+    Limit limitReachedBy(int program) {
+        if (countByHolder.getOrDefault(program, 0) >= Limit.LEASED_MESSAGES.max()) return Limit.LEASED_MESSAGES;
+        return byCell.size() >= Limit.LEASED_MESSAGES_OF_ALL.max() ? Limit.LEASED_MESSAGES_OF_ALL : null;
+    }
+
+    void add(CellLease lease) {
+        check(byCell.put(lease.cell(), lease) == null, "T2: a message has one lease at a time");
+        if (lease.endMs() != NO_END) byEnd.add(lease);
+        countByHolder.merge(lease.holder(), 1, Integer::sum);
+    }
+
+    void remove(CellLease lease) {
+        check(lease.equals(byCell.remove(lease.cell())), "T2: a lease ends once");
+        byEnd.remove(lease);
+        countByHolder.computeIfPresent(lease.holder(), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    long cursor(long channel) {
+        return cursors.getOrDefault(channel, Refs.NULL);
+    }
+
+    void setCursor(long channel, long cell) {
+        if (cell == Refs.NULL) cursors.remove(channel);
+        else cursors.put(channel, cell);
+    }
+
+    @Nullable
+    CellLease nextToEnd() {
+        return byEnd.isEmpty() ? null : byEnd.first();
+    }
+
+    List<CellLease> heldByAnyOf(ExpiredPrograms fence) {
+        if (countByHolder.tailMap(NOBODY, false).keySet().stream().noneMatch(fence::excludes)) return List.of();
+        return byCell.values().stream()
+                .filter(lease -> lease.holder() != NOBODY && fence.excludes(lease.holder()))
+                .toList();
+    }
+
+    /** About what {@link #write} would take. It only reads counters. */
+    long bytes() {
+        return (long) LEASE_BYTES * byCell.size() + (long) CURSOR_BYTES * cursors.size();
+    }
+
+    void write(Writer out) {
+        out.list(
+                byCell.values(),
+                (lease, to) -> to.i64(lease.cell())
+                        .i64(lease.channel())
+                        .i64(lease.previous())
+                        .i32(lease.holder())
+                        .i64(lease.endMs()));
+        out.list(cursors.entrySet(), (cursor, to) -> to.i64(cursor.getKey()).i64(cursor.getValue()));
+    }
+
+    void read(Reader in) {
+        for (int left = in.count(LEASE_BYTES); left > 0; left--)
+            add(new CellLease(in.i64(), in.i64(), in.i64(), in.i32(), in.i64()));
+        for (int left = in.count(CURSOR_BYTES); left > 0; left--) cursors.put(in.i64(), in.i64());
+    }
+}

@@ -1,0 +1,147 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.LeaseEndedException;
+import io.driftwood.client.LeasedMessage;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.UnreadableMessageException;
+import io.driftwood.client.typed.Field;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Work through channels, with records and blocking calls, as docs/programming.md shows it. */
+@WithDriftwood
+@Timeout(120)
+class JobsTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    record Account(long balance) {
+        static final Field<Account, Long> BALANCE = Field.of(Account::balance);
+    }
+
+    record Payment(List<Handle<Account>> payees, long amount) {}
+
+    record Paid(long amount) {}
+
+    private final TypedScope scope;
+    private final Ref payments;
+    private final Ref receipts;
+    private final Handle<Account> account;
+
+    JobsTest(Driftwood heap) {
+        scope = Schema.declare(heap, Payment.class, Paid.class).in(heap.scope(PATIENCE));
+        payments = scope.raw().openChannel(Place.onShard(1), 1000);
+        receipts = scope.raw().openChannel(Place.onShard(2), 1000);
+        account = scope.allocate(Place.onShard(3), Account.class, new Account(0));
+    }
+
+    @AfterEach
+    void close() {
+        scope.close();
+    }
+
+    private void sendPayments(int count) {
+        for (int amount = 1; amount <= count; amount++) scope.send(payments, new Payment(List.of(account), amount));
+    }
+
+    private boolean payOne() {
+        return scope.transact(tx -> {
+            Optional<Payment> next = tx.receive(payments, Payment.class, Duration.ZERO);
+            next.ifPresent(payment -> {
+                for (Handle<Account> payee : payment.payees())
+                    tx.set(payee, Account.BALANCE, tx.get(payee).balance() + payment.amount());
+                tx.send(receipts, new Paid(payment.amount()));
+            });
+            return next.isPresent();
+        });
+    }
+
+    @Test
+    void workersThatConflictPayEachPaymentOnce() throws Exception {
+        sendPayments(100);
+        try (var workers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> all = new ArrayList<>();
+            for (int i = 0; i < 4; i++)
+                all.add(workers.submit(() -> {
+                    while (payOne()) {}
+                }));
+            for (Future<?> worker : all) worker.get();
+        }
+        assertEquals(5050, scope.get(account).balance());
+        var paid = scope.lease(receipts, Paid.class, 1000, PATIENCE, PATIENCE);
+        assertEquals(100, paid.stream().map(LeasedMessage::message).distinct().count());
+        assertEquals(100, paid.size());
+    }
+
+    @Test
+    void anUnreadableMessageStaysUntilABodySendsItElsewhere() throws Exception {
+        scope.send(payments, new Paid(7));
+        assertFalse(assertThrows(UnreadableMessageException.class, this::payOne).mayHaveTakenEffect());
+        scope.transact(tx -> {
+            var unreadable =
+                    assertThrows(UnreadableMessageException.class, () -> tx.receive(payments, Payment.class, PATIENCE));
+            assertEquals(2, unreadable.taken().attempt());
+            tx.raw().send(receipts, unreadable.taken().asDraft());
+            return true;
+        });
+        assertFalse(payOne());
+        assertEquals(Optional.of(new Paid(7)), scope.receive(receipts, Paid.class, PATIENCE));
+    }
+
+    @Test
+    void anInterruptEndsATransactionsWaitAndIsKept() {
+        Thread.currentThread().interrupt();
+        assertEquals(Optional.empty(), scope.transact(tx -> tx.receive(payments, Payment.class, Duration.ofHours(1))));
+        assertTrue(Thread.interrupted());
+    }
+
+    @Test
+    void aBatchIsAcknowledgedWhollyOrNotAtAll() throws Exception {
+        sendPayments(3);
+        var batch = scope.lease(payments, Payment.class, 10, PATIENCE, PATIENCE);
+        assertEquals(new Payment(List.of(account), 3), batch.getLast().message());
+        batch.get(1).release();
+        var again = scope.lease(payments, Payment.class, PATIENCE, PATIENCE).orElseThrow();
+        assertTrue(again.isRepeat() && !batch.getFirst().isRepeat());
+        assertThrows(LeaseEndedException.class, () -> scope.acknowledge(batch));
+        scope.acknowledge(List.of(batch.getFirst(), again, batch.getLast()));
+        assertThrows(LeaseEndedException.class, again::acknowledge);
+        assertFalse(payOne());
+    }
+
+    @Test
+    void aWorkerThatOutstaysItsLeaseChangesNothing() throws Exception {
+        sendPayments(1);
+        var late = scope.lease(payments, Payment.class, Duration.ofMillis(50), PATIENCE)
+                .orElseThrow();
+        var inTime = scope.lease(payments, Payment.class, PATIENCE, PATIENCE).orElseThrow();
+        assertThrows(LeaseEndedException.class, () -> payAndAcknowledge(late));
+        payAndAcknowledge(inTime);
+        assertEquals(1, scope.get(account).balance());
+    }
+
+    private void payAndAcknowledge(LeasedMessage<Payment> lease) {
+        long amount = lease.message().amount();
+        scope.transact(tx -> {
+            tx.set(account, Account.BALANCE, tx.get(account).balance() + amount);
+            tx.acknowledge(lease);
+            return true;
+        });
+    }
+}

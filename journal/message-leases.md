@@ -1,0 +1,54 @@
+# A message stays in its channel until it is acknowledged
+
+**Decision.** To receive is to lease. The message stays linked in its channel, and only an acknowledgement unlinks it. `scope.receive` acknowledges once it has returned the message,
+`tx.receive` puts the acknowledgement in the commit, and `lease` leaves it to the caller. The rule is T2 in [docs/collector.md](../docs/collector.md), and the steps are at the top of `ChannelQueues`.
+
+## The problem
+
+A take unlinked the message, so for a moment the client had the only copy. Three kills of a worker lost 32 of 10,000 jobs, and a pause in mid-receive freed what a confirmed message pointed to.
+Every fix made that moment shorter or handed the message to someone else: [keeping it](bugs/client-4.md), [putting it back](bugs/stranded-messages.md), a successor that
+[asked what its predecessor had taken](bugs/tester-back-3.md), [five seconds of grace](bugs/tester-out4-1.md) in the collector, and a `close` that [could wait for ever](bugs/close-on-a-full-shard.md).
+Four bugs stayed open, and three had proofs that no fix was possible. The proofs were right. They all assumed that a message must arrive exactly once *at a program*, which no protocol gives.
+What can be exact is its effect *on the heap*.
+
+## The options
+
+The choices below were made by reasoning, and only the chosen ones were built.
+
+**Where a lease is kept.**
+
+1. *Move the cell to a list of leased ones.* A fence would then change references in channels that may be garbage, and half swept, and the barrier would bring them to a mark's notice.
+2. *Stamp the holder and the end in the cell, and link cells both ways.* A fence must find its program's leases without a pass over the heap, so this needs an index as well. Every waiting message would grow by 24 bytes.
+3. **Leave cells where they are, with only the attempt in them, and keep leases in a table.** This was chosen. The attempt fits in the unused half of the long that has the message's type, so stored channels keep their layout.
+   The table has the previous cell of each leased one, which makes an acknowledgement from the middle cost the same as one from the head. Ending a lease changes one long and no reference.
+
+A message that comes back is at the head because it never left. The price is a search past the leased cells, once after each return, which a cursor spares all other leases. It is bounded by the limit on leases.
+
+**What the length and the capacity count.** If they counted leased messages, a transaction that receives from a full channel and sends to it could never commit when the channel is a participant,
+and a length read just after a receive would depend on whether the acknowledgement had landed. So they count only messages that wait, as they did.
+
+**A send at a participant.** The first idea was to link the cell at the prepare, marked as pending, and let senders pass each other. That is not serializable: T1 prepares its send, T2 prepares one behind it,
+T2 commits having read what T1 then overwrites, and the queue says that T1 came first. To link at the decision is no better, since decisions from two homes arrive in any order. So a prepared send locks the tail.
+To keep that rare, a transaction's home is the shard of its first send, as it always was, and only a second shard's channels, or a change of a root, bring the lock. Consumers wait for it only at an empty channel.
+
+**How long a transaction's lease lasts.** With no time, a killed worker's job would wait for that program's lease, which is ten minutes by default. A transaction has a deadline anyway, so its lease ends one or two seconds after that.
+The time for which it waits for a message is added to its deadline. Otherwise `tx.receive` with a timeout of 30 s would be refused after 5.
+
+**A message that finds nobody.** It used to be kept for 10 ms, for the program's next receive, which needed roots of its own. Now it is released at once. A channel's only consumer still gets every message in order,
+because the requests that were in flight at the release give their messages back too. The price is that a repeat's mark means "may have been seen", and not "was seen".
+
+**`UnreturnedMessagesException` and `closeUnattended`.** Nothing can throw the one, and the other would be `close`. To keep them would be code that is there only so that old programs compile, and would leave
+those programs with a handler for lost messages that can never run. To give the exception to a `close` whose acknowledgements were not answered was rejected too: old handlers do the work again. So both are gone, with a step in the changelog.
+
+## What went wrong on the way
+
+- The first client acknowledged when completing the caller's future had returned true. That is wrong as soon as completions are queued, since a cancel can still win, and the message would be lost. Now only the way in which
+  the future has ended decides. A scope that closes just after its receive has returned asks the same question, or it would release what its caller has.
+- Any answer served the call that had waited longest, as before. But a receive can now be refused while its request is in flight, so a later call could get a message that was leased before it began, unmarked and out of order.
+  A call now takes only what was leased after it began.
+- A program that leaves is not fenced until the next cycle, which on an idle cluster is minutes. One whose `close` could not release its messages now says so as it leaves, and is fenced at once.
+- The simulator's old check excused one missing message for each receive that had no answer. The new one excuses a message only for an acknowledgement of its own.
+
+## The evidence
+
+The simulator plays all three ways of receiving under every fault, and `ShardFuzzTest` holds the shard to a model of leases and of prepared sends and acknowledgements.

@@ -1,0 +1,192 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.ChannelFullException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Message;
+import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.wire.MessageType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Promise 10, one case at a time. The roots are on shard 1. */
+class MessagesTest extends ThreeNodeCase {
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    private final AsyncScope scope =
+            connectOnceOpen(Duration.ofSeconds(5)).scope().async();
+    private final Ref jobs = await(scope.openChannel(Place.onShard(2), 10));
+
+    MessagesTest() {
+        super(Tuning.PRODUCTION, MS);
+        await(scope.setRoot("jobs", jobs));
+    }
+
+    private void send(Ref channel, long... numbers) {
+        for (long number : numbers) await(scope.send(channel, Draft.of().longs(number)));
+    }
+
+    /** A repeat's number is followed by a star. */
+    private List<String> drain(Ref channel) {
+        List<String> all = new ArrayList<>();
+        while (true) {
+            Message next = await(scope.receive(channel, Duration.ZERO)).orElse(null);
+            if (next == null) return all;
+            all.add(next.view().getLong(0) + (next.isRepeat() ? "*" : ""));
+        }
+    }
+
+    private Ref jobsOf(AsyncScope other) {
+        return requireNonNull(await(other.getRoot("jobs")));
+    }
+
+    private CompletableFuture<Boolean> commit(AsyncScope in, Consumer<Transaction> body) {
+        return in.transact(tx -> {
+            body.accept(tx);
+            return completedFuture(true);
+        });
+    }
+
+    @Test
+    void aMessageWhoseReleaseIsNeverAnsweredIsInItsChannelOnce() {
+        send(jobs, 1);
+        Driftwood leaving = connectOnceOpen(MINUTE);
+        AsyncScope theirs = leaving.scope().async();
+        assertTrue(await(theirs.lease(jobsOf(theirs), MINUTE, MINUTE)).isPresent());
+        Runnable mend = net.drop(frame -> frame.type() == MessageType.REPLY);
+        await(leaving.closeAsync());
+        mend.run();
+        assertEquals(List.of("1*"), drain(jobs));
+    }
+
+    @Test
+    void soIsOneWhoseReleaseNeverArrivesThoughNoCycleRuns() {
+        send(jobs, 1);
+        Driftwood leaving = connectOnceOpen(MINUTE);
+        AsyncScope theirs = leaving.scope().async();
+        assertTrue(await(theirs.lease(jobsOf(theirs), MINUTE, MINUTE)).isPresent());
+        var _ = net.drop(frame -> frame.type() == MessageType.ROOTS);
+        Runnable mend = net.drop(frame -> frame.type() == MessageType.WRITE);
+        await(leaving.closeAsync());
+        mend.run();
+        world.runFor(SECOND);
+        assertEquals(List.of("1*"), drain(jobs));
+    }
+
+    @Test
+    void aSlowConsumerStallsNoRivalAndItsMessageComesBackFirstAsARepeat() {
+        send(jobs, 1, 2);
+        AsyncScope slow = connectOnceOpen(MINUTE).scope().async();
+        assertTrue(
+                await(slow.lease(jobsOf(slow), Duration.ofSeconds(2), MINUTE)).isPresent());
+        assertEquals(List.of("2"), drain(jobs));
+        send(jobs, 3);
+        world.runFor(2100 * MS);
+        assertEquals(List.of("1*", "3"), drain(jobs));
+    }
+
+    @Test
+    void aReceiverThatWaitsIsWokenByTheEndOfALease() {
+        send(jobs, 1);
+        assertTrue(await(scope.lease(jobs, Duration.ofSeconds(2), MINUTE)).isPresent());
+        var waiting = scope.receive(jobs, MINUTE);
+        world.runFor(1900 * MS);
+        assertFalse(waiting.isDone());
+        world.runFor(120 * MS);
+        assertTrue(waiting.isDone() && await(waiting).orElseThrow().isRepeat());
+    }
+
+    /** Its lease as a program is ten minutes long. */
+    @Test
+    void theMessageOfAWorkerThatHangsInATransactionIsBackSoonAfterItsDeadline() {
+        send(jobs, 1);
+        var _ = scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenCompose(_ -> new CompletableFuture<>()));
+        world.runFor(5 * SECOND);
+        assertEquals(List.of(), drain(jobs));
+        world.runFor(2100 * MS);
+        assertEquals(List.of("1*"), drain(jobs));
+    }
+
+    @Test
+    void oneTransactionReceivesAndSendsOnEveryShardAndReadsARoot() {
+        List<Ref> outs = new ArrayList<>();
+        for (int shard = 3; shard >= 1; shard--) outs.add(await(scope.openChannel(Place.onShard(shard), 10)));
+        Ref tally = await(scope.allocate(Place.onShard(2), Draft.of().longs(0)));
+        send(jobs, 7, 8);
+        await(scope.transact(tx -> tx.getRootAsync("jobs")
+                .thenCompose(found -> tx.receiveAsync(requireNonNull(found), MINUTE))
+                .thenAccept(job -> {
+                    long number = job.orElseThrow().view().getLong(0);
+                    tx.setLong(tally, 0, number);
+                    for (Ref out : outs) tx.send(out, Draft.of().longs(number).refs(tx.create(Draft.of())));
+                })));
+        for (Ref out : outs) send(out, 9);
+        for (Ref out : outs) assertEquals(List.of("7", "9"), drain(out));
+        assertEquals(List.of("8"), drain(jobs));
+        assertEquals(7, await(scope.getLong(tally, 0)));
+    }
+
+    @Test
+    void aFullChannelAtAParticipantLeavesEverythingAsItWas() {
+        Ref roomy = await(scope.openChannel(Place.onShard(1), 10));
+        Ref full = await(scope.openChannel(Place.onShard(3), 1));
+        send(full, 1);
+        send(jobs, 2);
+        var refused = scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenAccept(job -> {
+            tx.send(roomy, job.orElseThrow().asDraft());
+            tx.send(full, job.orElseThrow().asDraft());
+        }));
+        assertInstanceOf(ChannelFullException.class, await(refused.handle((_, failure) -> failure)));
+        assertEquals(List.of(List.of(), List.of("1"), List.of("2*")), List.of(drain(roomy), drain(full), drain(jobs)));
+    }
+
+    @Test
+    void aPreparedSendDoesNotOvertakeOneThatWaitsForRoom() {
+        Ref first = await(scope.openChannel(Place.onShard(1), 10));
+        Ref small = await(scope.openChannel(Place.onShard(3), 2));
+        send(small, 1, 2);
+        var waitsForRoom = scope.send(small, Draft.of().longs(3));
+        world.runFor(500 * MS);
+        assertEquals(2, await(scope.lease(small, 2, MINUTE, MINUTE)).size());
+        await(commit(scope, tx -> {
+            tx.send(first, Draft.of());
+            tx.send(small, Draft.of().longs(4));
+        }));
+        await(waitsForRoom);
+        assertEquals(List.of("3", "4"), drain(small));
+    }
+
+    @Test
+    void neitherASendNorAReceiveMovesATransactionsNewObjects() {
+        Ref order = await(scope.allocate(Place.onShard(3), Draft.of().refs((Ref) null)));
+        Ref feed = await(scope.openChannel(Place.onShard(1), 10));
+        send(jobs, 1);
+        Ref plan = await(scope.transact(tx -> tx.receiveAsync(jobs, MINUTE)
+                .thenCompose(_ -> tx.readAsync(order, ReadPath.NONE))
+                .thenApply(_ -> {
+                    tx.send(feed, Draft.of());
+                    Ref made = tx.create(Draft.of());
+                    tx.setRef(order, 0, made);
+                    return made;
+                })));
+        assertEquals(3, plan.homeShard());
+    }
+}
