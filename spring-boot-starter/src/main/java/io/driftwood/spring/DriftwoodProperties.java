@@ -31,13 +31,13 @@ public record DriftwoodProperties(
         @DefaultValue("30s") Duration connectTimeout,
         @Nullable Duration lease,
         @Nullable Duration linger,
-        @DefaultValue("true") boolean spin,
+        @DefaultValue("true") Boolean spin,
         @Nullable File credentials,
         @Nullable String authority,
         @Nullable String token,
         @DefaultValue Embedded embedded) {
 
-    /** A property that is blank, as a template or {@code ${TOKEN:}} leaves it, is not set. */
+    /** A property that is blank, as a template or {@code ${TOKEN:}} leaves it, is not set. So none is a primitive. */
     public DriftwoodProperties {
         seeds = seeds.stream().filter(seed -> !seed.isBlank()).toList();
         name = unlessBlank(name);
@@ -59,9 +59,9 @@ public record DriftwoodProperties(
             // Gains: tests that need no cluster of their own; one was up in 1.8 s (journal/embedded-cluster.md). Off,
             // because an application that had merely lost its seeds would then write to a heap that vanishes
             // (journal/spring-starter.md). Turn it on in tests.
-            @DefaultValue("false") boolean enabled,
-            @DefaultValue("3") int nodes,
-            @DefaultValue("256") int megabytes) {}
+            @DefaultValue("false") Boolean enabled,
+            @DefaultValue("3") Integer nodes,
+            @DefaultValue("256") Integer megabytes) {}
 
     /** For the cluster that the properties name. */
     Options cluster(OwnProperties own) {

@@ -121,7 +121,8 @@ class PropertiesTest {
                     Map.of("driftwood.seeds", seeds + ",", "driftwood.authority", blank, "driftwood.token", blank),
                     Map.of()));
         }
-        for (String name : List.of("lease", "deadline", "connect-timeout", "linger"))
+        for (String name :
+                List.of("lease", "deadline", "connect-timeout", "linger", "spin", "embedded.enabled", "embedded.nodes"))
             connects(application(Map.of("driftwood.seeds", seeds, "driftwood." + name, ""), Map.of()));
     }
 }
