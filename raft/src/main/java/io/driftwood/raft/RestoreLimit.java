@@ -19,6 +19,9 @@ final class RestoreLimit {
     /** By group. A log does not tell how large its state is, so that is learned by loading it until it is too large. */
     private final Map<Integer, Long> knownBytes = new HashMap<>();
 
+    /** By group: what was committed when its member first caught up. */
+    private final Map<Integer, Long> caughtUpIndex = new HashMap<>();
+
     RestoreLimit(RaftContext context, long limitBytes, long waitNs) {
         this.context = context;
         this.limitBytes = limitBytes;
@@ -42,9 +45,17 @@ final class RestoreLimit {
                 member.note(loads ? "is loaded after all" : "stays on the disk, for want of memory");
                 member.applier().setUnloaded(!loads);
             }
-            isOver &= loads && (!member.matters() || member.status().caughtUp());
+            isOver &= loads && (!member.matters() || hasItsFullSize(member));
         }
         return !isOver;
+    }
+
+    /** A member counts as caught up with megabytes still to apply, and those may be what takes the node over its limit. */
+    private boolean hasItsFullSize(Member member) {
+        if (!member.status().caughtUp()) return false;
+        long index =
+                caughtUpIndex.computeIfAbsent(member.id(), _ -> member.log().commitIndex());
+        return member.applier().appliedIndex() >= index;
     }
 
     private void measure(Member member) {

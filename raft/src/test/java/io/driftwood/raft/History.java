@@ -30,6 +30,9 @@ final class History {
     /** A machine stops in the middle of any entry that is longer. */
     int sliceBytes = Integer.MAX_VALUE;
 
+    /** How much larger a machine says that each entry has made it. */
+    int bytesPerEntry;
+
     /** What every unfinished checkpoint says that it has copied on write. */
     int backlogBytes;
 
@@ -166,7 +169,7 @@ final class History {
 
         @Override
         public long sizeBytes() {
-            return 4000;
+            return 4000 + bytesPerEntry * count;
         }
 
         @Override

@@ -1,8 +1,10 @@
 package io.driftwood.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,24 @@ class RestoreLimitTest {
         cluster.place(0, 1, 2, 4);
         assertEquals(-1, cluster.runUntil(10_000, () -> small.machine() != null));
         cluster.settle();
+    }
+
+    /** It becomes a voter while it is still applying, and at that moment it fits. */
+    @Test
+    void aMemberThatOutgrowsTheLimitWithItsLastEntryIsUnloaded() {
+        Cluster growing = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
+        growing.history.bytesPerEntry = 1;
+        growing.run(5000);
+        growing.writing = false;
+        growing.run(1000);
+        TestNode small = growing.node(3);
+        long wholeBytes = requireNonNull(small.machine()).sizeBytes();
+        growing.history.sliceBytes = 1;
+
+        small.restartWithin(wholeBytes - 1, 1_000_000);
+        growing.await("voter", () -> requireNonNull(small.status()).caughtUp());
+        assertTrue(requireNonNull(small.machine()).sizeBytes() < wholeBytes);
+        growing.await("unloading", () -> small.machine() == null);
     }
 
     @Test
