@@ -48,37 +48,43 @@ part() {
   $side_by_side || wait
 }
 
-# test_module CORES NICENESS MODULE OPTION... runs tests that have been compiled.
-test_module() {
+# on CORES NICENESS COMMAND... runs a command whose every Maven has those cores, or any if none are given.
+on() {
   local launcher=(nice -n "$2")
   [ -z "$1" ] || launcher+=(taskset -c "$1")
+  "${@:3}" ${options[@]+"${options[@]}"}
+}
+
+# test_module MODULE OPTION... runs tests that have been compiled.
+test_module() {
   # This Maven only waits for its forks, so its own code is not worth optimizing.
-  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
-    maven_apart "$jars" --no-transfer-progress -pl "$3" surefire:test "${@:4}" ${options[@]+"${options[@]}"}
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" maven_apart "$jars" --no-transfer-progress -pl "$1" surefire:test "${@:2}"
 }
 
 # each_module OPTION... starts a part for each module that has no parts of its own.
 each_module() {
-  local module niceness
+  local module niceness heap_mib
   for module in $(sed -n 's|.*<module>\(.*\)</module>|\1|p' "$root/pom.xml" | grep -vxE 'embedded|system-tests'); do
     case " $IN_VIRTUAL_TIME " in *" $module "*) niceness=10 ;; *) niceness=0 ;; esac
-    part "$module" test_module "$shared_cores" $niceness "$module" \
-      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5 "$@"
+    # Left to itself, each of these JVMs soon fills a quarter of the machine's memory with garbage.
+    heap_mib=$((cores > 16 ? 192 * cores : 3072))
+    [ "$module" != simulator ] || heap_mib=$((2 * heap_mib))
+    part "$module" on "$shared_cores" $niceness test_module "$module" \
+      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5 "-Dtest.jvmOptions=-Xmx${heap_mib}m" "$@"
   done
 }
 
 # Runs that share a module must not share Surefire's scratch directory.
-in_system_tests() { part "$1" test_module "$2" 0 system-tests "-DtempDir=surefire-$1" "${@:3}"; }
+in_system_tests() { part "$1" on "$2" 0 test_module system-tests "-DtempDir=surefire-$1" "${@:3}"; }
 
 compile_for_tests() {
   rm -rf "$jars/io/driftwood"
   maven_apart "$jars" --no-transfer-progress -T 1C -DskipTests install "$@" ${options[@]+"${options[@]}"}
 }
 
-example() {
-  local launcher=(env)
-  [ -z "$shared_cores" ] || launcher=(taskset -c "$shared_cores")
-  test_example ${options[@]+"${options[@]}"}
+# The ordinary build leaves out the comparisons with other systems, so they are compiled and checked here.
+peers() {
+  maven_apart "$jars" --no-transfer-progress -pl bench -Ppeers -Doutput=target/peers-test test '-Dtest=**/peers/*Test' "$@"
 }
 
 whole_suite() {
@@ -89,11 +95,12 @@ whole_suite() {
   in_system_tests own-clusters "$shared_cores" -Dgroups=own-cluster -DexcludedGroups=timed \
     -Djunit.jupiter.execution.parallel.config.strategy=fixed \
     "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$(one_for_every 4)"
-  part example example
+  part example on "$shared_cores" 0 test_example
+  part peers on "$shared_cores" 0 peers
   # These two take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
   in_system_tests timed "$own_cores" -Dgroups=timed -Djunit.jupiter.execution.parallel.enabled=false
   ! $side_by_side || wait $!
-  part embedded test_module "$own_cores" 0 embedded "-DforkCount=$(one_for_every 6)"
+  part embedded on "$own_cores" 0 test_module embedded "-DforkCount=$(one_for_every 6)"
 }
 
 quick_tier() {
@@ -101,7 +108,7 @@ quick_tier() {
   options+=(-Dquick -Doutput=target/quick)
   compile_for_tests -q || fail "the build failed."
   each_module -DexcludedGroups=slow
-  part embedded test_module "" 0 embedded -Dtest=EmbeddedClusterTest
+  part embedded on "" 0 test_module embedded -Dtest=EmbeddedClusterTest
   in_system_tests rules "" -Dtest=ArchitectureTest,StyleTest,KnownIssuesTest,ResultsTest,GoldenBytesTest
 }
 
