@@ -116,6 +116,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | Simulated, at twice the limit: refusals take under 50 ms, and p99 is normal within 5 s. Real runs are mixed |
 | [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network) |
 | [A review of the bounds](review-of-the-bounds.md) | Bound a turn by its time, not only by its bytes; fence programs outside cycles too | One burst of 6,400 small writes had stopped each node for 10 to 18 s; now the longest turn is 71 ms |
+| [Quick tests](quick-tests.md) | Compile once, and run the suite's parts side by side | It took 32 minutes with four cores busy, and its work is 4 minutes of 32 |
 
 ## The code itself
 
