@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
+import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.MalformedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,36 +10,64 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A call's future. After "unknown", the real outcome goes to a second one, which the exception carries (R6). */
-final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T> {
-    private CompletableFuture<T> waiting = this;
+/**
+ * A call's future. After "unknown", the real outcome goes to a second one, which the exception carries (R6).
+ *
+ * <p>To complete a future is to run whatever the application has chained to it. So the loop only settles it, which is final, and
+ * completes it {@link LoopThread#callBack later in the turn}. What is chained to it may find itself on another thread than the loop's, and
+ * must post to the {@link Engine} like any caller.
+ */
+final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T>, Runnable {
+    private CallFuture<T> waiting = this;
 
+    /** A caller's thread settles only a call that the loop never got, or after it has seen that the loop has stopped. */
+    private boolean isSettled;
+
+    private @Nullable T value;
+    private @Nullable DriftwoodException failure;
+
+    /** False if the caller had given up. It may yet do so, by a cancel that comes before the future has completed. */
     @Override
     public boolean done(@Nullable T value) {
-        return waiting.complete(value);
+        return waiting.settle(value, null);
     }
 
     @Override
     public void failed(CallFailure failure) {
-        waiting.completeExceptionally(exception(failure));
+        if (!hasGivenUp()) fail(exception(failure));
     }
 
     /** False if the caller had given up. */
     boolean fail(DriftwoodException failure) {
-        return waiting.completeExceptionally(failure);
+        return waiting.settle(null, failure);
     }
 
     @Override
     public void overdue(String why) {
-        if (waiting != this || isDone()) return;
-        CompletableFuture<T> outcome = new CompletableFuture<>();
-        // Another thread may cancel at this very moment, and then nobody would have the second future.
-        if (completeExceptionally(new OutcomeUnknownException(why, outcome))) waiting = outcome;
+        if (isSettled || isDone()) return;
+        waiting = new CallFuture<>();
+        settle(null, new OutcomeUnknownException(why, waiting));
+    }
+
+    private boolean settle(@Nullable T value, @Nullable DriftwoodException failure) {
+        if (isSettled || isDone()) return false;
+        isSettled = true;
+        this.value = value;
+        this.failure = failure;
+        LoopThread.callBack(this);
+        return true;
+    }
+
+    /** Completes it as it has been settled. It is its own callback, which saves an object for each call. */
+    @Override
+    public void run() {
+        if (failure == null) complete(value);
+        else if (!completeExceptionally(failure)) waiting.cancel(false); // Nobody has the second future.
     }
 
     @Override
     public boolean hasGivenUp() {
-        return waiting.isDone();
+        return waiting.isSettled || waiting.isDone();
     }
 
     /** As {@link #thenApply}, but a failure gains no stack trace, which would cost more than all the rest of a refusal. */

@@ -3,7 +3,6 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
-import java.lang.ref.Cleaner;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,11 +18,6 @@ final class Connection {
     /** Completes once its program has closed, which is just before its loop stops. */
     final CompletableFuture<Void> left = new CompletableFuture<>();
 
-    /** Starts its thread only when a client first needs it. */
-    private static final class Shared {
-        static final Cleaner CLEANER = Cleaner.create();
-    }
-
     Connection(Engine engine, @Nullable EventLoop ownLoop) {
         this.engine = engine;
         this.ownLoop = ownLoop;
@@ -31,7 +25,7 @@ final class Connection {
 
     static Connection open(Options options, Link.Role role) {
         EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
-        Engine engine = new Engine(options, loop, loop, loop::wake, role == Link.Role.PROGRAM ? Shared.CLEANER : null);
+        Engine engine = new Engine(options, loop, loop, loop::wake, loop);
         loop.onRefused((address, reason) -> {
             // Once in, one node that turns us away is no worse than one that is down.
             if (options.cluster != 0 || engine.cluster() != 0)
@@ -86,6 +80,12 @@ final class Connection {
 
     void close() {
         CompletableFuture<Void> done = closeAsync();
-        if (ownLoop != null && !engine.isOnLoop()) Waiter.awaitAlone(done, () -> {});
+        if (ownLoop != null && !engine.isOnLoop()) awaitEnd(done);
+    }
+
+    /** Waits for a close, and then for the loop's thread, which is what has announced it. */
+    void awaitEnd(CompletableFuture<?> close) {
+        Waiter.awaitAlone(close, () -> {});
+        if (ownLoop != null) ownLoop.awaitThread();
     }
 }

@@ -7,16 +7,18 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.transport.EventLoop;
+import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
-import java.lang.ref.Cleaner;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the callers' threads to the {@link ProgramProtocol}, which only the loop may touch. */
@@ -30,7 +32,12 @@ final class Engine implements Actor {
     final ProgramProtocol program;
     final Waiters waiters;
     private final Mailbox mailbox;
-    private final @Nullable Cleaner cleaner;
+    /** Null on somebody else's loop, where the JVM's collections must not decide what happens. */
+    private final @Nullable EventLoop ownLoop;
+
+    private final DroppedHandles droppedHandles = new DroppedHandles();
+    private final Consumer<RootSet> release = this::release;
+    private final ListenerQueue listenerQueue = new ListenerQueue();
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
@@ -38,16 +45,17 @@ final class Engine implements Actor {
     /** The promises of {@link #after}. Only the loop uses it. */
     private final Set<CallFuture<Void>> timers = new LinkedHashSet<>();
 
-    // Both are set on the loop, when the program has joined.
-    Runnable onExpiry = () -> {};
+    private Runnable onExpiry = () -> {};
+
+    /** Set when the program has joined. */
     volatile BooleanSupplier isClientClosed = () -> false;
 
-    /** Only ever compared with the current thread, for which a stale value gives the same answer. */
+    /** Of somebody else's loop. Only ever compared with the current thread, for which a stale value gives the same answer. */
     private @Nullable Thread loopThread;
 
-    Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable Cleaner cleaner) {
+    Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable EventLoop ownLoop) {
         this.loop = loop;
-        this.cleaner = cleaner;
+        this.ownLoop = ownLoop;
         listener = options.listener;
         mailbox = new Mailbox(wake);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
@@ -68,9 +76,10 @@ final class Engine implements Actor {
 
     @Override
     public boolean endTurn() {
-        if (loopThread == null) loopThread = Thread.currentThread();
+        if (ownLoop == null && loopThread == null) loopThread = Thread.currentThread();
         waiters.wake(); // first, so that they run while the loop sends
         program.readClock();
+        droppedHandles.take(WORK_PER_TURN, release);
         // A1: a queue here would keep commits behind new work, and no session would know of it.
         mailbox.drain(Math.max(WORK_PER_TURN, mailbox.size()));
         boolean more = program.endTurn();
@@ -97,6 +106,12 @@ final class Engine implements Actor {
     private void expired(CallFailure why) {
         expiry = why;
         onExpiry.run();
+    }
+
+    /** On the loop. The task runs before any call has failed of the expiry, or at once if the program has expired already. */
+    void whenExpired(Runnable task) {
+        onExpiry = task;
+        if (expiry != null) task.run();
     }
 
     private CallFailure whyStopped() {
@@ -139,9 +154,16 @@ final class Engine implements Actor {
         if (listener == null) return;
         long beganNs = loop.nanoTime();
         var unused = outcome.handle((value, failure) -> {
-            listener.ended(kind, loop.nanoTime() - beganNs, failure);
+            long tookNs = loop.nanoTime() - beganNs;
+            tell(() -> listener.ended(kind, tookNs, failure));
             return true;
         });
+    }
+
+    /** A caller's thread leaves it to the loop, where a listener that blocks cannot keep the call from ending. */
+    private void tell(Runnable event) {
+        if (ownLoop == null || stopped || isOnLoop()) listenerQueue.tell(event);
+        else mailbox.post(() -> LoopThread.callBack(() -> listenerQueue.tell(event)), MAX_WAITING_CALLS);
     }
 
     /** On the caller's thread. A call's wait for the loop counts, since on a busy machine that can be long. */
@@ -157,12 +179,13 @@ final class Engine implements Actor {
         for (CallFuture<Void> timer : List.copyOf(timers)) timer.failed(whyStopped());
     }
 
-    void release(RootSet rootSet) {
+    /** Through the mailbox, and so after any copy that was made of the handle. */
+    private void release(RootSet rootSet) {
         post(() -> program.release(rootSet));
     }
 
-    void releaseWhenDropped(HandleOwner owner, RootSet rootSet) {
-        if (cleaner != null) cleaner.register(owner, () -> release(rootSet));
+    void releaseWhenDropped(HandleOwner owner) {
+        if (ownLoop != null) droppedHandles.watch(owner);
     }
 
     /** Throws unless the handle is open, names an object, and is this client's. */
@@ -176,7 +199,7 @@ final class Engine implements Actor {
     }
 
     boolean isOnLoop() {
-        return Thread.currentThread() == loopThread;
+        return ownLoop == null ? Thread.currentThread() == loopThread : ownLoop.inLoop();
     }
 
     void checkMayBlock() {

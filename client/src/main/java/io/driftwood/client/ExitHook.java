@@ -32,9 +32,7 @@ final class ExitHook {
     }
 
     private static boolean endsWithin(long ms, CompletableFuture<?> future) {
-        return future.handle((value, failure) -> true)
-                .completeOnTimeout(false, ms, TimeUnit.MILLISECONDS)
-                .join();
+        return Waiter.awaitAlone(future, TimeUnit.MILLISECONDS.toNanos(ms));
     }
 
     void add() {

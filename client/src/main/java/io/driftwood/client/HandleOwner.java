@@ -66,7 +66,7 @@ final class HandleOwner {
 
     static HandleOwner automatic(Engine engine) {
         HandleOwner owner = new HandleOwner(engine, true);
-        engine.releaseWhenDropped(owner, owner.rootSet);
+        engine.releaseWhenDropped(owner);
         return owner;
     }
 
@@ -162,7 +162,7 @@ final class HandleOwner {
     /** From now on the attempt's handles last as long as this owner's. */
     synchronized void adopt(HandleOwner attempt) {
         if (automatic) {
-            engine.releaseWhenDropped(attempt, attempt.rootSet);
+            engine.releaseWhenDropped(attempt);
         } else if (isClosed()) {
             attempt.close();
         } else {

@@ -1,10 +1,10 @@
 package io.driftwood.client;
 
 import io.driftwood.platform.Link;
+import io.driftwood.transport.LoopThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
-    private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final long REJOIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -79,8 +79,9 @@ final class Membership {
     private void adopt(Connection connection, int rejoins) {
         Engine engine = connection.engine;
         engine.isClientClosed = () -> closed;
-        if (options.rejoins && connection.hasOwnLoop()) engine.onExpiry = this::expired;
         current = joinedAs(connection, rejoins, options);
+        // Posted, so that it comes after all that goes with this join. The program may have expired in the same turn.
+        if (options.rejoins && connection.hasOwnLoop()) engine.post(() -> engine.whenExpired(this::expired));
         if (connection.hasOwnLoop()) new ReplacementCheck(connection, options).start();
     }
 
@@ -99,7 +100,7 @@ final class Membership {
     Joined usable(long timeoutNs) {
         CompletableFuture<Void> pending = rejoined;
         if (!pending.isDone() && !isOnAnyLoop())
-            Waiter.awaitAlone(pending.copy().completeOnTimeout(null, timeoutNs, TimeUnit.NANOSECONDS), () -> {});
+            Waiter.awaitAlone(pending, timeoutNs);
         return current;
     }
 
@@ -120,7 +121,8 @@ final class Membership {
     private synchronized void expired() {
         hasExpired = true;
         if (closed) return;
-        LOG.warn("program {} has expired, and its handles are void. Joining again", current.id);
+        int id = current.id;
+        LoopThread.callBack(() -> LOG.warn("program {} has expired, and its handles are void. Joining again", id));
         rejoined = new CompletableFuture<>();
         var unused = current.connection.closeAsync();
     }
@@ -151,7 +153,14 @@ final class Membership {
         if (failed != null) {
             var unused = failed.closeAsync();
         }
-        LATER.execute(this::tryToRejoin);
+        // There is no loop to time the pause, and the JDK's shared threads are the application's to fill.
+        Thread pause = new Thread(this::rejoinAfterPause, "driftwood-rejoin");
+        pause.setDaemon(true);
+        pause.start();
+    }
+
+    private void rejoinAfterPause() {
+        if (!Waiter.awaitAlone(gone, REJOIN_PAUSE_NS)) tryToRejoin();
     }
 
     private void succeedWith(Connection next) {
@@ -177,13 +186,16 @@ final class Membership {
     private void end() {
         isSeeking = false;
         Connection last = joining == null ? current.connection : joining;
-        var unused = last.closeAsync().thenRun(() -> gone.complete(null));
+        var unused = last.closeAsync().thenRun(() -> {
+            if (exitHook != null) exitHook.remove();
+            gone.complete(null);
+        });
     }
 
     /** Waits if it can. */
     void close() {
         CompletableFuture<Void> done = closeAsync();
-        if (current.connection.hasOwnLoop() && !isOnAnyLoop()) Waiter.awaitAlone(done, () -> {});
+        if (current.connection.hasOwnLoop() && !isOnAnyLoop()) current.connection.awaitEnd(done);
     }
 
     synchronized CompletableFuture<Void> closeAsync() {
@@ -192,7 +204,6 @@ final class Membership {
         rejoined.complete(null);
         var unused = current.connection.closeAsync();
         if (isSeeking) end();
-        if (exitHook != null) unused = gone.thenRun(exitHook::remove);
         return gone.copy();
     }
 }

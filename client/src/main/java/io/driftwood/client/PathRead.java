@@ -144,12 +144,12 @@ final class PathRead implements Runnable {
         protected final void onReply(Reader in) {
             // A closed scope holds nothing, so the references in this reply could not safely be followed.
             if (owner.rootSet.isReleased() && hasEdges) promise.failed(HandleOwner.CLOSED);
-            if (promise.isDone()) return;
+            if (promise.hasGivenUp()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             if (this == first) firstReply = reply;
             owner.answered();
             read(in.wrap(reply, 0, reply.length));
-            if (--unanswered == 0 && !promise.isDone()) promise.done(root);
+            if (--unanswered == 0) promise.done(root);
         }
 
         @Override

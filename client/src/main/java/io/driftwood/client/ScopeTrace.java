@@ -2,12 +2,19 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.rpc.RequestFrame;
 import io.driftwood.client.internal.rpc.SpanRecorder;
+import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.Outcome;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Gives a traced scope's listener its {@link Span}s. */
-record ScopeTrace(Consumer<Span> listener) implements SpanRecorder {
+final class ScopeTrace implements SpanRecorder {
+    private final Consumer<Span> listener;
+    private final ListenerQueue queue = new ListenerQueue();
+
+    ScopeTrace(Consumer<Span> listener) {
+        this.listener = listener;
+    }
+
     @Override
     public void answered(int shard, long queuedNs, RequestFrame frame, Outcome outcome, long nowNs) {
         Span.Kind read = frame.readsImmutable ? Span.Kind.IMMUTABLE_READ : Span.Kind.READ;
@@ -27,8 +34,7 @@ record ScopeTrace(Consumer<Span> listener) implements SpanRecorder {
         tell(new Span(Span.Kind.BLANKS, 0, fromNs, fromNs, nowNs, nowNs, 1, null));
     }
 
-    /** As a future's callback, so that what the listener throws can't stop the loop in the middle of a reply. */
     private void tell(Span span) {
-        var unused = CompletableFuture.completedFuture(span).thenAccept(listener);
+        LoopThread.callBack(() -> queue.tell(() -> listener.accept(span)));
     }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread in a blocking call, and a node in a tree of {@link Waiters}. It is given to the call's future as a handler. */
 final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
+    private static final long FOR_EVER = Long.MAX_VALUE;
+
     private final Thread thread = Thread.currentThread();
 
     /** By name, since Java 17 has no such threads. */
@@ -17,6 +19,7 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
 
     private final Consumer<Waiter<?>> answered;
     private Runnable onInterrupt = () -> {};
+    private long patienceNs = FOR_EVER;
     private @Nullable Throwable failure;
     private @Nullable Waiter<?> firstChild;
     private @Nullable Waiter<?> lastChild;
@@ -35,6 +38,15 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
         waiter.onInterrupt = onInterrupt;
         var unused = future.handle(waiter);
         waiter.await();
+    }
+
+    /** The same for so long at most, and false if that was not enough. The JDK's timer is shared with the application, which may block it. */
+    static <T> boolean awaitAlone(CompletableFuture<T> future, long patienceNs) {
+        Waiter<T> waiter = new Waiter<>(Waiter::wake);
+        waiter.patienceNs = patienceNs;
+        var unused = future.handle(waiter);
+        waiter.await();
+        return future.isDone();
     }
 
     @Override
@@ -80,8 +92,11 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
     @Override
     public boolean block() {
         boolean interrupted = false;
+        long endNs = patienceNs == FOR_EVER ? 0 : System.nanoTime() + patienceNs;
         while (!woken) {
-            LockSupport.park(this);
+            if (patienceNs == FOR_EVER) LockSupport.park(this);
+            else if (endNs - System.nanoTime() > 0) LockSupport.parkNanos(this, endNs - System.nanoTime());
+            else break;
             if (!Thread.interrupted() || interrupted) continue;
             interrupted = true;
             onInterrupt.run();

@@ -35,7 +35,8 @@ final class Waiters {
     /** For the thread that finds no other blocked. */
     private final Spinner spinner = new Spinner();
 
-    // Only the loop uses the rest.
+    // Only the loop uses the rest. The lock is for the moment when a callback loses the loop to another thread, and
+    // has yet to notice.
 
     /** Apart, so that no platform thread waits for a virtual one to be given a carrier. */
     private final List<Waiter<?>> virtualTree = new ArrayList<>();
@@ -71,10 +72,11 @@ final class Waiters {
     }
 
     private void answered(Waiter<?> waiter) {
-        if (!isInTurn.getAsBoolean()) {
-            waiter.wake();
-            return;
-        }
+        if (!isInTurn.getAsBoolean() || !addToTree(waiter)) waiter.wake();
+    }
+
+    private synchronized boolean addToTree(Waiter<?> waiter) {
+        if (!isInTurn.getAsBoolean()) return false;
         List<Waiter<?>> tree = waiter.isVirtual ? virtualTree : platformTree;
         if (!tree.isEmpty()) {
             tree.get((tree.size() - 1) / FAN_OUT).adopt(waiter);
@@ -82,10 +84,11 @@ final class Waiters {
         }
         tree.add(waiter);
         if (tree.size() == MAX_TREE) wake(tree);
+        return true;
     }
 
     /** Wakes those that have been answered. */
-    void wake() {
+    synchronized void wake() {
         wake(platformTree);
         wake(virtualTree);
         if (!isRescueDue) rescueLater();

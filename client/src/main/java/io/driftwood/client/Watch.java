@@ -39,6 +39,9 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     private @Nullable Reading<T> given;
     private boolean closed;
 
+    /** After a read that must be tried again: when it is worth that, though nothing has told of a change. */
+    private @Nullable Long retryAtNs;
+
     /**
      * @param hash as it was read. The caller may change the value that it is given, until that equals the next
      * @param owner holds the value's handles
@@ -91,8 +94,11 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
 
     private void awaitReason(long waitNs) throws InterruptedException, TimeoutException {
         if (Thread.interrupted()) throw new InterruptedException();
+        long untilRetryNs = retryAtNs == null ? Long.MAX_VALUE : retryAtNs - System.nanoTime();
         try {
-            whileOpen().get(waitNs, TimeUnit.NANOSECONDS);
+            whileOpen().get(Math.min(waitNs, untilRetryNs), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            if (waitNs < untilRetryNs) throw e;
         } catch (ExecutionException | CancellationException e) {
             // If the program has ended, the read will say why.
             var unused = whileOpen();
@@ -120,7 +126,8 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
             boolean passes =
                     e instanceof RefusedException || (e instanceof ExpiredException && membership.goesOnAfter(program));
             if (!passes) throw e;
-            waitFor(new CompletableFuture<Void>().completeOnTimeout(null, RETRY_MS, TimeUnit.MILLISECONDS));
+            waitFor(new CompletableFuture<>());
+            retryAtNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_MS);
             return null;
         }
     }
@@ -133,6 +140,7 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     /** Returns whether the reading is news. */
     private synchronized boolean accept(Reading<T> reading) {
         waitFor(reading.tx.untilChanged());
+        retryAtNs = null;
         if (closed || (given != null && reading.repeats(given))) {
             reading.owner.close();
             var unused = whileOpen();

@@ -8,8 +8,6 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -23,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -34,24 +31,30 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One thread that drives one {@link Actor}. A turn is the input that is ready, the tasks from other threads and the
- * timers that are due, then {@link Actor#endTurn}, one write for each link that has frames, and a slice of the
- * {@link DeferredSocketOps}.
+ * timers that are due, a client's {@link CallbackQueue}, then {@link Actor#endTurn}, one write for each link that has frames,
+ * and a slice of the {@link DeferredSocketOps}. If a callback blocks, another thread goes on with the turns.
  *
  * <p>Once it has started, other threads may call only {@link #execute}, {@link #wake}, {@link #traffic}, {@link
  * #stopped} and {@link #close}.
  */
 public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final int MAX_TASKS_A_TURN = 4096;
     /** Linux ends a sleep about this late. */
     private static final long TIMER_SLACK_NS = 50_000;
 
     private static final long MAX_DELAY_NS = Long.MAX_VALUE / 4;
 
-    private final Thread thread;
-    private final ManualIoEventLoop io;
+    private volatile LoopThread thread;
+    private final MovableIoLoop io;
+    /** A node runs no application's code, and has none. */
+    private final @Nullable CallbackQueue callbackQueue;
+
     private final LoopCallbacks callbacks = new Callbacks();
     private final SocketContext context;
     private final Sockets sockets;
@@ -83,15 +86,9 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private volatile boolean closing;
 
     private EventLoop(String name, Hello hello, Credentials credentials, MemoryBudget memory) {
-        thread = new FastThreadLocalThread(this::run, name);
-        thread.setDaemon(true);
-        io = new ManualIoEventLoop(thread, Sockets.ioHandler()) {
-            // Netty asks this after it has announced that it may sleep, so no wake-up can fall in between.
-            @Override
-            protected boolean canBlock() {
-                return !woken;
-            }
-        };
+        thread = new LoopThread(() -> run(this::begin), name);
+        io = new MovableIoLoop(Sockets.ioHandler(), () -> thread, () -> woken);
+        callbackQueue = hello.role() == Link.Role.NODE ? null : new CallbackQueue(name, new Replacement());
         context = new SocketContext(callbacks, hello, credentials, memory);
         sockets = new Sockets(context, io);
     }
@@ -264,7 +261,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     public void wake() {
         if (woken) return;
         woken = true;
-        io.wakeup();
+        io.wakeUp();
     }
 
     /** Ends the loop after a last turn. From any other thread, it waits for that. */
@@ -273,16 +270,30 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         closing = true;
         if (thread.getState() == Thread.State.NEW) thread.start(); // only its own thread can free the selector
         wake();
-        if (!inLoop()) stopped.exceptionally(thrown -> null).join();
+        if (inLoop()) return;
+        stopped.exceptionally(thrown -> null).join();
+        awaitThread();
     }
 
-    private void run() {
+    /** Once it has {@link #stopped}: waits a moment for its thread to be gone too. */
+    public void awaitThread() {
+        Threads.awaitEnd(thread);
+    }
+
+    private void run(Runnable first) {
+        LoopThread self = thread;
+        self.deferTo = callbackQueue;
         try {
-            if (factory != null) serve(factory);
+            first.run();
+            if (actor != null && !takeTurns(self)) return;
         } catch (Throwable e) {
             callbacks.fail(e);
         }
+        // The calls that were answered in the last turn have yet to hear of it.
+        if (!runCallbacks(self)) return;
+        self.deferTo = null;
         try {
+            if (callbackQueue != null) callbackQueue.close();
             shutDown();
         } finally {
             if (failure == null) stopped.complete(null);
@@ -291,7 +302,9 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         }
     }
 
-    private void serve(Supplier<? extends Actor> actorFactory) {
+    private void begin() {
+        if (factory == null) return;
+        if (callbackQueue != null) callbackQueue.start();
         if (listen != null) {
             listening = sockets.bind(listen.resolve());
             while (!listening.isDone()) io.runNow();
@@ -299,29 +312,43 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
                 throw new IllegalArgumentException(
                         "cannot listen on " + listen + ": " + listening.cause().getMessage());
         }
-        actor = actorFactory.get();
+        actor = factory.get();
         sweep();
         started.complete(null);
-        for (boolean more = true, last = false; !last && failure == null; ) {
-            last = closing;
-            more = turn(more || closing);
-        }
     }
 
-    private boolean turn(boolean hurry) {
+    /** False if the loop has passed to another thread. */
+    private boolean takeTurns(LoopThread self) {
+        for (boolean more = true, last = false; !last && failure == null; ) {
+            last = closing;
+            takeInput(more || last);
+            if (failure != null) break;
+            if (!runCallbacks(self)) return false;
+            more = endTurn();
+        }
+        return true;
+    }
+
+    private boolean runCallbacks(LoopThread self) {
+        return callbackQueue == null || callbackQueue.runDue(self);
+    }
+
+    private void takeInput(boolean hurry) {
         if (!hurry) rest();
         if (hurry || !isWorthPolling.getAsBoolean() || !spinner.spinUntil(poll)) {
             long sleepNs = hurry ? 0 : sleepNs();
-            if (sleepNs > 0) io.run(sleepNs);
-            else io.runNow();
+            io.run(Math.max(0, sleepNs));
         }
-        if (failure != null) return false;
+        if (failure != null) return;
         long nowNs = callbacks.beginTurn();
         if (woken) {
             woken = false;
             runTasks();
         }
         timers.runDue(nowNs);
+    }
+
+    private boolean endTurn() {
         boolean more = Objects.requireNonNull(actor).endTurn();
         if (!hasSent) sockets.endTurn();
         hasSent = false;
@@ -330,7 +357,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         context.counters.turnTook(turnBeganNs, endNs);
         turnBegun = false;
         afterTurn.accept(endNs);
-        return more;
+        return more || hasCallbacks();
+    }
+
+    private boolean hasCallbacks() {
+        return callbackQueue != null && !callbackQueue.isEmpty();
     }
 
     private long sleepNs() {
@@ -368,8 +399,39 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         if (listening != null) listening.channel().close();
         sockets.close();
         for (DialedLink link : links.values()) link.sendBuffer.clear();
-        var ended = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        while (!ended.isDone() && !io.isTerminated()) io.runNow();
+        io.destroy();
+    }
+
+    private final class Replacement implements Watchdog.Watched {
+        @Override
+        public Thread thread() {
+            return thread;
+        }
+
+        @Override
+        public void replaceThread() {
+            try {
+                new LoopThread(this::takeOver, thread.getName()).start();
+            } catch (OutOfMemoryError noThread) {
+                LOG.error("a callback holds up the client's loop, and no thread can be started to go on with it");
+            }
+        }
+
+        private void takeOver() {
+            CallbackQueue queue = Objects.requireNonNull(callbackQueue);
+            LoopThread blocked = thread;
+            // Before, since once the loop is ours, the callback may get what it waits for.
+            Throwable where = new Throwable("this is where " + blocked.getName() + " was");
+            where.setStackTrace(blocked.getStackTrace());
+            if (!queue.takeOver()) return;
+            thread = (LoopThread) Thread.currentThread();
+            // Aside, since what has blocked may be the logger.
+            queue.tryAside(() -> LOG.warn(
+                    "A callback or a listener has held up the client's loop, so another thread goes on with it."
+                            + " Chain slow work to a future with an executor of your own, as thenApplyAsync does",
+                    where));
+            run(() -> {});
+        }
     }
 
     private final class Callbacks implements LoopCallbacks {

@@ -65,6 +65,7 @@ final class SocketContext {
 
     void close() {
         helpers.shutdownNow();
+        Threads.awaitEnd(helpers);
         reads.close();
     }
 }

@@ -18,12 +18,12 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -107,8 +107,8 @@ final class MapWriter<V> {
                 CompletableFuture<Boolean> theirs =
                         splitting.putIfAbsent(found.table().id(), mine);
                 if (theirs == null) return split(scope, found.table(), key, condition, value);
-                long patienceNs = scope.raw().deadline().toNanos() / MAX_BATCHES;
-                tree.await(theirs.copy().completeOnTimeout(false, patienceNs, TimeUnit.NANOSECONDS));
+                Duration patience = scope.raw().deadline().dividedBy(MAX_BATCHES);
+                tree.await(CompletableFuture.anyOf(theirs, tree.schema.heap().after(patience)));
             } catch (HeapFullException e) {
                 // The shard may have filled up since the cluster's map was last heard.
                 if (!isCramped(leaf)) throw e;

@@ -1,0 +1,75 @@
+package io.driftwood.system.processes;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.wire.AdminCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The client is a guest in its JVM: it leaves nothing there, and needs nothing of it. The applications are in {@link Guest}. */
+class SomebodyElsesJvmTest extends ClusterCase {
+    private Process launch(Class<?> main, String application) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx256m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        main.getName(),
+                        application,
+                        cluster().address(1).replace("127.0.0.1", "localhost"),
+                        Objects.toString(cluster().programCredentials(), ""))
+                .redirectErrorStream(true)
+                .redirectOutput(directory().resolve("output").toFile())
+                .start();
+        closing(process::destroyForcibly);
+        return process;
+    }
+
+    private String output() {
+        try {
+            return Files.readString(directory().resolve("output"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void assertEndsWell(Process process) throws InterruptedException {
+        assertTrue(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS), this::output);
+        assertEquals(0, process.exitValue(), this::output);
+    }
+
+    @Test
+    void theClientNeedsNeitherTheCommonPoolNorTheJdksTimer() throws Exception {
+        LocalCluster cluster = start(plan(3).tls(true));
+        Process guest = launch(Guest.class, "blocks the JDK's threads");
+        await("the program to start", () -> output().contains("ready"));
+        Path tokenFile = Objects.requireNonNull(cluster.programCredentials()).resolve("token");
+        String token = Files.readString(tokenFile);
+        Files.writeString(tokenFile, "a token that keeps it from joining again");
+        int id = cluster.await("list it", PATIENCE, status -> !status.programs().isEmpty())
+                .programs()
+                .getFirst()
+                .id();
+        cluster.operator().ask(AdminCommand.EVICT, String.valueOf(id));
+        await("a try at joining again to fail", () -> output().contains("could not join again"));
+        Files.writeString(tokenFile, token);
+        assertEndsWell(guest);
+        assertFalse(output().contains("the JVM is exiting"), output());
+    }
+
+    @Test
+    void theLogNamesTheCallbackThatHasBlockedTheLoop() throws Exception {
+        start(plan(3));
+        assertEndsWell(launch(Guest.class, "blocks the loop"));
+        assertTrue(output().contains("has held up the client's loop"), output());
+        assertTrue(output().contains("Guest.theCulprit"), output());
+    }
+}
