@@ -51,6 +51,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 
 | entry | decision | what decided it |
 |---|---|---|
+| [Names in DNS](dns.md) | Dial what a name last stood for, and look it up meanwhile, past the JVM's cache | With DNS out, two stalls stopped every write |
 | [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
@@ -84,6 +85,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [A new user's trial](new-user-trial.md) | Refuse a wrong type when a collection is opened; look at a key again after a distant read | A box office, written from the documents alone, passed every audit; a second type spoiled a map for all its readers |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
+| [Callbacks that block](blocked-loop.md) | Callbacks run at one point of the turn, where a watchdog can give the loop to another thread | Other calls are 0.1 to 0.4 s late, where they hung for good |
+| [Choosing among seeds](seeds.md) | Join the cluster that most seeds answer for, and give up early only if most refuse | One seed of another version failed a connect |
 | [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; blocking replans did 80% of the rate of futures, in one run |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 

@@ -29,6 +29,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-resolver-dns</artifactId>
+    </dependency>
     <!-- Used where its native library is on the class path too. Otherwise the JDK's selector is. -->
     <dependency>
       <groupId>io.netty</groupId>

@@ -58,6 +58,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 
 | id | what went wrong | |
 |---|---|---|
+| [dns-outage](dns-outage.md) | with DNS out, links that had closed stayed closed | fixed |
+| [bad-seed](bad-seed.md) | one stray seed failed a connect, or led it to another cluster | fixed |
+| [blocked-loop](blocked-loop.md) | a callback that blocked held up every call, and the lease | fixed |
+| [closed-client-kept](closed-client-kept.md) | every client that had been closed stayed on the Java heap | fixed |
 | [security-1](security-1.md) | strangers with no credentials ended secured nodes | fixed |
 | [security-2](security-2.md) | small writes to large objects during a checkpoint doubled a node's memory | fixed |
 | [storage-2](storage-2.md) | a heap that once held small objects filled every disk | fixed |

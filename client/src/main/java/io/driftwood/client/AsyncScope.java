@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The calls of a {@link Scope}, as futures. See there for what each does.
  *
  * <p>Futures complete on the client's one loop thread, so what is chained to them runs there: it is the fastest place
- * to make the next call, and it must never block. A mistake that shows at once, such as a closed handle, is thrown;
+ * to make the next call, and it should never block. If it does, other calls wait for up to 0.4 s, and then go on without it
+ * on other threads. A mistake that shows at once, such as a closed handle, is thrown;
  * anything else fails the future. Calls that are in flight together may take effect in any order, except sends to one
  * channel. A call holds its arguments, so their scopes may close as soon as it has been made.
  */

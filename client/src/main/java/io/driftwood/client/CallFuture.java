@@ -44,9 +44,10 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
 
     @Override
     public void overdue(String why) {
-        if (isSettled || isDone()) return;
+        if (isSettled) return;
         waiting = new CallFuture<>();
-        settle(null, new OutcomeUnknownException(why, waiting));
+        // Another thread may have cancelled, even at this very moment, and then nobody would have the second future.
+        if (!settle(null, new OutcomeUnknownException(why, waiting))) waiting = this;
     }
 
     private boolean settle(@Nullable T value, @Nullable DriftwoodException failure) {

@@ -3,8 +3,9 @@ package io.driftwood.client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Is told of each call's end, for metrics: see {@link Options#listener}. It mostly runs on the client's loop, so it must be
- * quick and never block. What it throws is ignored. Waiting for a message, migrating and an operator's commands are left out.
+ * Is told of each call's end, for metrics: see {@link Options#listener}. It runs on the client's loop, so it should be
+ * quick and never block, and it may be told a moment after the call has returned. While it does block, up to 65,536 ends are kept
+ * for it. What it throws is ignored. Waiting for a message, migrating and an operator's commands are left out.
  */
 @FunctionalInterface
 public interface CallListener {

@@ -26,13 +26,8 @@ final class Connection {
     static Connection open(Options options, Link.Role role) {
         EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
         Engine engine = new Engine(options, loop, loop, loop::wake, loop);
-        loop.onRefused((address, reason) -> {
-            // Once in, one node that turns us away is no worse than one that is down.
-            if (options.cluster != 0 || engine.cluster() != 0)
-                LOG.warn("{} refused the connection: {}", address, reason);
-            else
-                engine.program.close(new CallFailure(CallFailure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
-        });
+        loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
+        if (options.addresses != null) loop.rememberIn(options.addresses);
         loop.pollWhile(engine.waiters::isWorthPolling);
         loop.spaceTurns(() -> engine.program.isBusy() ? options.lingerNs : 0).start(() -> engine);
         Connection connection = new Connection(engine, loop);

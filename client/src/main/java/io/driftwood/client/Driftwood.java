@@ -56,12 +56,14 @@ public final class Driftwood implements AutoCloseable {
      * @throws BadArgumentException if it does not accept the credentials
      */
     public static Driftwood connect(Options options) {
-        Connection connection = Connection.open(options, Link.Role.PROGRAM);
-        return connection.engine.await(join(connection, options));
+        Options own = options.forNewClient();
+        Connection connection = Connection.open(own, Link.Role.PROGRAM);
+        return connection.engine.await(join(connection, own));
     }
 
     public static CompletableFuture<Driftwood> connectAsync(Options options) {
-        return join(Connection.open(options, Link.Role.PROGRAM), options);
+        Options own = options.forNewClient();
+        return join(Connection.open(own, Link.Role.PROGRAM), own);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.transport.Address;
+import io.driftwood.transport.AddressBook;
 import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.Utf8;
@@ -20,6 +21,10 @@ public final class Options {
 
     /** The only cluster that may be joined, or 0. */
     long cluster;
+
+    /** Shared by all the connections of one client, and by no others. Null until it connects. */
+    @Nullable
+    AddressBook addresses;
 
     String name = "program";
     long leaseMs;
@@ -42,7 +47,10 @@ public final class Options {
         this.seeds = List.copyOf(seeds);
     }
 
-    /** Nodes to ask for the cluster's map, each as {@code host:port}, singly or joined by commas. Any one that is up will do. */
+    /**
+     * Nodes to ask for the cluster's map, each as {@code host:port}, singly or joined by commas. Any one that is up will do. If
+     * they are of different clusters, the one that most of them answer for is joined.
+     */
     public static Options seeds(String... addresses) {
         return seeds(List.of(addresses));
     }
@@ -211,6 +219,12 @@ public final class Options {
         return address;
     }
 
+    Options forNewClient() {
+        Options changed = copy();
+        changed.addresses = new AddressBook();
+        return changed;
+    }
+
     /** For the next program of a client: the same cluster, by way of any node that the last one knew. */
     Options toRejoin(Topology known) {
         Stream<String> addresses =
@@ -227,6 +241,7 @@ public final class Options {
     private Options copy(List<String> seeds) {
         Options copy = new Options(seeds);
         copy.cluster = cluster;
+        copy.addresses = addresses;
         copy.name = name;
         copy.leaseMs = leaseMs;
         copy.deadline = deadline;

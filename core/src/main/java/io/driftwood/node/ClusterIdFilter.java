@@ -37,6 +37,11 @@ final class ClusterIdFilter implements Network {
     }
 
     @Override
+    public void expect(String address) {
+        network.expect(address);
+    }
+
+    @Override
     public Grouping grouping() {
         return network.grouping();
     }

@@ -108,6 +108,15 @@ class BlockedLoopTest {
     }
 
     @Test
+    void whatElseIsChainedToTheSameFutureRuns(Driftwood heap) {
+        CompletableFuture<Void> due = heap.after(Duration.ofMillis(300));
+        CompletableFuture<Void> before = due.thenRun(() -> {});
+        var _ = due.thenRun(this::block);
+        before.runAfterBoth(due.thenRun(() -> {}), () -> {}).join();
+        assertServes(heap);
+    }
+
+    @Test
     void callsThatGetNoAnswerEndByTheirDeadlineMeanwhile(EmbeddedCluster cluster, Driftwood heap) throws Exception {
         try (Scope patient = heap.scope();
                 Scope scope = heap.scope(Duration.ofSeconds(1))) {

@@ -12,8 +12,7 @@ import java.nio.file.Path;
 public record ServerSettings(Address listen, Path data, Credentials credentials, boolean insecure, NodeSettings node) {
 
     public ServerSettings {
-        InetSocketAddress resolved = listen.resolve();
-        if (resolved.isUnresolved()) throw new IllegalArgumentException("there is no host named " + listen.host());
+        InetSocketAddress resolved = listen.resolveOwn();
         if (!resolved.getAddress().isLoopbackAddress() && credentials == Credentials.NONE && !insecure)
             throw new IllegalArgumentException("anyone who can reach " + listen + " could read and change everything."
                     + " Give --credentials (`driftwood certs` makes them), or --insecure if that is what you want");

@@ -2,6 +2,7 @@ package io.driftwood.transport;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -104,7 +105,12 @@ final class CallbackQueue {
             number = running.get();
             if (number == NONE) return false;
         } while (!running.compareAndSet(number, NONE));
-        due = new ArrayList<>(due.subList((int) (number - firstNumber) + 1, due.size()));
+        int blocked = (int) (number - firstNumber);
+        // Others may wait for the future whose callback has blocked. To cancel one that is done only runs what is left
+        // of those.
+        if (due.get(blocked) instanceof CompletableFuture<?> future && future.isDone())
+            tryAside(() -> future.cancel(false));
+        due = new ArrayList<>(due.subList(blocked + 1, due.size()));
         long nowNs = System.nanoTime();
         runsAside = nowNs - takenOverNs < ASIDE_NS;
         takenOverNs = nowNs;

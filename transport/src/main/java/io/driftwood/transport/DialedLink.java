@@ -1,35 +1,60 @@
 package io.driftwood.transport;
 
 import io.driftwood.wire.Writer;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The link to a node's address. It connects only when it is used, and backs off while that fails. */
+/**
+ * The link to a node's address. It connects only when it is used, in rounds, and backs off while those fail.
+ *
+ * <ol>
+ *   <li>A round begins with the addresses that the name last had, and has it looked up again meanwhile. It waits for
+ *       that only if it has none.
+ *   <li>It dials the one that last worked. It dials the next when that has failed, or has had a quarter of a second, as RFC 8305
+ *       does. The first to be welcomed is kept.
+ *   <li>Last comes the address from which the node itself has a connection to us, which needs no DNS at all.
+ *   <li>A node that goes by another name may have taken an address that ours has given up. That connection would never fail, so
+ *       it is kept only for as long as the name leads there.
+ * </ol>
+ */
 final class DialedLink extends SocketLink {
     private static final Logger LOG = LoggerFactory.getLogger(DialedLink.class);
     private static final long MIN_BACKOFF_NS = 10_000_000;
     private static final long MAX_BACKOFF_NS = 250_000_000;
-    private static final long LOOK_UP_EVERY_NS = 1_000_000_000;
+    private static final long NEXT_ADDRESS_NS = 250_000_000;
+    private static final long MAX_WATCH_GAP_NS = 4 * KnownName.LOOK_UP_EVERY_NS;
 
     private final String address;
-    private final BiConsumer<DialedLink, InetSocketAddress> dialer;
-    /** An attempt is under way, or the back-off after one. */
+    private final Consumer<Attempt> dialer;
+
+    /** Null if the address is a number, or before the first round. */
+    private @Nullable KnownName name;
+
+    private @Nullable Round round;
+    /** A round is under way, or the back-off after one. */
     private boolean busy;
 
     private boolean wanted;
     private long backoffNs = MIN_BACKOFF_NS;
     private String lastRefusal = "";
-    /** What its name stood for when it was last dialled. Null if the address is a number. */
-    private @Nullable InetAddress dialledByName;
+    private @Nullable InetAddress lastGood;
 
-    DialedLink(SocketContext context, String address, BiConsumer<DialedLink, InetSocketAddress> dialer) {
+    /** Whether a node has ever answered that calls itself by this very address, and whether the one that is connected does. */
+    private boolean isANodesOwnName;
+
+    private boolean hasReachedThatNode;
+
+    DialedLink(SocketContext context, String address, Consumer<Attempt> dialer) {
         super(context, Role.NODE);
         this.dialer = dialer;
         this.address = address;
@@ -77,10 +102,10 @@ final class DialedLink extends SocketLink {
         wanted = busy;
         if (busy) return;
         busy = true;
-        context.deferred.add(this::resolve);
+        context.deferred.add(this::beginRound);
     }
 
-    private void resolve() {
+    private void beginRound() {
         Address parsed;
         try {
             parsed = Address.parse(address);
@@ -89,42 +114,119 @@ final class DialedLink extends SocketLink {
             closed();
             return;
         }
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(parsed.host());
-        if (literal != null) {
-            dialer.accept(this, new InetSocketAddress(literal, parsed.port()));
-            return;
+        if (name == null && parsed.number() == null) {
+            name = context.names.of(parsed.host());
+            name.listen(this::lookedUp);
         }
-        lookUp(found -> {
-            dialledByName = found.isEmpty() ? null : found.get(0);
-            if (dialledByName == null) closed();
-            else dialer.accept(this, new InetSocketAddress(dialledByName, parsed.port()));
-        });
+        if (name != null) name.refresh();
+        round = new Round(parsed);
+        round.dialNext();
     }
 
-    private void lookUp(Consumer<List<InetAddress>> then) {
-        context.helpers.execute(() -> {
-            List<InetAddress> found = context.names.apply(Address.parse(address).host());
-            context.loop.execute(() -> context.deferred.add(() -> then.accept(found)));
-        });
+    private void lookedUp() {
+        if (round != null) round.goOn();
+        else if (connection != null && !hasReachedThatNode && !nameLeadsTo(lastGood)) connection.close();
     }
 
-    /**
-     * Another name may be only another spelling. But the node may also have moved, and another have taken its number
-     * while an old answer of DNS was still cached. That connection would never fail, so the name is watched.
-     */
-    void answeredBy(String advertised) {
-        if (connection != null && dialledByName != null && !advertised.equals(address)) closeWhenNameMoves(connection);
+    private boolean nameLeadsTo(@Nullable InetAddress host) {
+        return name == null || name.addresses().contains(Objects.requireNonNull(host));
     }
 
-    private void closeWhenNameMoves(LinkConnection open) {
-        context.loop.schedule(LOOK_UP_EVERY_NS, () -> {
-            if (connection != open) return;
-            lookUp(found -> {
-                if (connection != open) return;
-                if (found.isEmpty() || found.contains(dialledByName)) closeWhenNameMoves(open);
-                else open.close();
-            });
-        });
+    /** One try at each address. */
+    private final class Round {
+        private final Address target;
+        private final Set<InetAddress> tried = new HashSet<>();
+        private final Set<String> refusals = new TreeSet<>();
+        private int underWay;
+        private boolean hasWaited;
+
+        Round(Address target) {
+            this.target = target;
+        }
+
+        private @Nullable InetAddress untried() {
+            if (name == null) return tried.isEmpty() ? target.number() : null;
+            List<InetAddress> hosts = new ArrayList<>(name.addresses());
+            if (lastGood != null && hosts.remove(lastGood)) hosts.add(0, lastGood);
+            InetSocketAddress caller = context.callers.get(address);
+            if (caller != null) hosts.add(caller.getAddress());
+            hosts.removeAll(tried);
+            return hosts.isEmpty() ? null : hosts.get(0);
+        }
+
+        /** Never from within a connection's own call, and never many in one turn. */
+        void goOn() {
+            context.deferred.add(this::dialNext);
+        }
+
+        void dialNext() {
+            if (round != this) return;
+            InetAddress host = untried();
+            if (host != null) {
+                tried.add(host);
+                underWay++;
+                dialer.accept(new Attempt(this, new InetSocketAddress(host, target.port())));
+                if (untried() != null) context.loop.schedule(NEXT_ADDRESS_NS, this::goOn);
+            } else if (tried.isEmpty() && !hasWaited && name != null && name.isBeingLookedUp()) {
+                // The next round asks again, in case the question was lost.
+                hasWaited = true;
+                context.loop.schedule(KnownName.LOOK_UP_EVERY_NS, this::goOn);
+            } else if (underWay == 0) {
+                fail();
+            }
+        }
+
+        void attemptFailed() {
+            underWay--;
+            if (round != this) return;
+            if (untried() != null) goOn();
+            else if (underWay == 0) fail();
+        }
+
+        private void fail() {
+            round = null;
+            String trouble = name == null ? null : name.trouble();
+            if (!refusals.isEmpty()) refused(String.join("; ", refusals));
+            else if (trouble != null) context.loop.unresolved(address, trouble);
+            closed();
+        }
+    }
+
+    /** One connection that is being made for the link. It ends by {@link #isKept} being true, or by {@link #failed}. */
+    final class Attempt {
+        final InetSocketAddress to;
+        private final Round of;
+
+        private Attempt(Round of, InetSocketAddress to) {
+            this.of = of;
+            this.to = to;
+        }
+
+        DialedLink link() {
+            return DialedLink.this;
+        }
+
+        void refused(String reason) {
+            of.refusals.add(reason);
+        }
+
+        void failed() {
+            of.attemptFailed();
+        }
+
+        /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
+        boolean isKept(String advertised) {
+            if (round != of) return false;
+            boolean isThatNode = advertised.equals(address);
+            // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
+            boolean isInDoubt = name != null && isANodesOwnName && !name.isFresh();
+            if (!isThatNode && (isInDoubt || !nameLeadsTo(to.getAddress()))) return false;
+            round = null;
+            lastGood = to.getAddress();
+            hasReachedThatNode = isThatNode;
+            isANodesOwnName |= isThatNode;
+            return true;
+        }
     }
 
     @Override
@@ -133,6 +235,15 @@ final class DialedLink extends SocketLink {
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;
         lastRefusal = "";
+        if (name != null && !hasReachedThatNode) watch(name, opened, KnownName.LOOK_UP_EVERY_NS);
+    }
+
+    private void watch(KnownName watched, LinkConnection open, long gapNs) {
+        context.loop.schedule(gapNs, () -> {
+            if (connection != open) return;
+            watched.refresh();
+            watch(watched, open, Math.min(2 * gapNs, MAX_WATCH_GAP_NS));
+        });
     }
 
     @Override
@@ -145,8 +256,9 @@ final class DialedLink extends SocketLink {
         backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     }
 
-    void refused(String reason) {
-        if (!reason.equals(lastRefusal)) LOG.warn("cannot connect to {}: {}", address, reason);
+    private void refused(String reason) {
+        if (!reason.equals(lastRefusal))
+            LoopThread.callBack(() -> LOG.warn("cannot connect to {}: {}", address, reason));
         lastRefusal = reason;
         if (reason.startsWith(Hello.BUSY)) return;
         if (!context.credentials.token().isEmpty() && !context.helpers.isShutdown())

@@ -8,11 +8,9 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -70,6 +67,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final Spinner spinner = new Spinner();
     private final BooleanSupplier poll = this::poll;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
+    private BiConsumer<String, String> onUnresolved = (address, why) -> {};
     private LongSupplier spacingNs = () -> 0;
     private BooleanSupplier isWorthPolling = () -> false;
     private LongConsumer afterTurn = nowNs -> {};
@@ -87,7 +85,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private EventLoop(String name, Hello hello, Credentials credentials, MemoryBudget memory) {
         thread = new LoopThread(() -> run(this::begin), name);
-        io = new MovableIoLoop(Sockets.ioHandler(), () -> thread, () -> woken);
+        io = new MovableIoLoop(SocketKind.ioHandler(), () -> thread, () -> woken);
         callbackQueue = hello.role() == Link.Role.NODE ? null : new CallbackQueue(name, new Replacement());
         context = new SocketContext(callbacks, hello, credentials, memory);
         sockets = new Sockets(context, io);
@@ -130,9 +128,21 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
-    /** What stands in for DNS. */
-    EventLoop lookUpBy(Function<String, List<InetAddress>> names) {
-        context.names = names;
+    /** Before {@link #start}: who to tell, on the loop, of an address that is out of reach, and why its name cannot be looked up. */
+    public EventLoop onUnresolved(BiConsumer<String, String> listener) {
+        onUnresolved = listener;
+        return this;
+    }
+
+    /** Before {@link #start}: it begins with what other loops have learnt of names, and adds to that. */
+    public EventLoop rememberIn(AddressBook book) {
+        context.names.book = book;
+        return this;
+    }
+
+    /** Before {@link #start}. */
+    EventLoop lookUpIn(NameSources sources) {
+        context.names.sources = sources;
         return this;
     }
 
@@ -237,6 +247,17 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return link;
     }
 
+    @Override
+    public void expect(String address) {
+        Address parsed;
+        try {
+            parsed = Address.parse(address);
+        } catch (IllegalArgumentException toldWhenItIsDialled) {
+            return;
+        }
+        if (parsed.number() == null) context.names.expect(parsed.host());
+    }
+
     /**
      * The property forces relay groups on or off (docs/routing.md). It gains nothing for a user, since by default they come
      * on when the network calls for them (journal/routing.md). Set it only to test or time them on a quick network.
@@ -306,7 +327,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         if (factory == null) return;
         if (callbackQueue != null) callbackQueue.start();
         if (listen != null) {
-            listening = sockets.bind(listen.resolve());
+            listening = sockets.bind(listen.resolveOwn());
             while (!listening.isDone()) io.runNow();
             if (!listening.isSuccess())
                 throw new IllegalArgumentException(
@@ -457,6 +478,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         @Override
         public void refused(String address, String reason) {
             schedule(0, () -> onRefused.accept(address, reason));
+        }
+
+        @Override
+        public void unresolved(String address, String why) {
+            schedule(0, () -> onUnresolved.accept(address, why));
         }
 
         @Override

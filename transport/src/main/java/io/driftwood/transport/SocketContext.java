@@ -5,13 +5,13 @@ import io.driftwood.wire.Reader;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,15 +32,17 @@ final class SocketContext {
     final ReadBudget reads = new ReadBudget(POOL);
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
-    /** For DNS and the arithmetic of TLS handshakes. A link has at most one task here, and {@link Admission} bounds the rest. */
+    /** For the arithmetic of TLS handshakes, and for reading a token again. A link has at most one task here, and {@link Admission} bounds the rest. */
     final ThreadPoolExecutor helpers = new ThreadPoolExecutor(
             4, 4, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("driftwood-dial", true));
 
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
 
-    /** DNS. It is asked only on the {@link #helpers}. */
-    volatile Function<String, List<InetAddress>> names = Address::lookUp;
+    final KnownNames names;
+
+    /** Where the nodes that are connected to us have dialled from, by the addresses that they advertise. */
+    final Map<String, InetSocketAddress> callers = new HashMap<>();
 
     /** When this turn's writing began. */
     long writingNs;
@@ -52,6 +54,7 @@ final class SocketContext {
         this.hello = hello;
         this.credentials = credentials;
         this.memory = memory;
+        names = new KnownNames(loop);
         helpers.allowCoreThreadTimeOut(true);
     }
 
@@ -66,6 +69,7 @@ final class SocketContext {
     void close() {
         helpers.shutdownNow();
         Threads.awaitEnd(helpers);
+        names.close();
         reads.close();
     }
 }

@@ -3,20 +3,13 @@ package io.driftwood.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
@@ -31,7 +24,6 @@ final class Sockets {
     static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
     private static final int CONNECT_TIMEOUT_MS = 900;
     private static final int CROWDED_SWEEPS = 4;
-    private static final boolean EPOLL = Epoll.isAvailable();
 
     final SocketContext context;
     final Admission admission;
@@ -52,36 +44,33 @@ final class Sockets {
         deduper = new ConnectionDeduper(context.hello);
     }
 
-    static IoHandlerFactory ioHandler() {
-        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    }
-
     ChannelFuture bind(InetSocketAddress address) {
         return new ServerBootstrap()
                 .group(io)
-                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(SocketKind.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childHandler(initializer(null))
                 .bind(address);
     }
 
-    void dial(DialedLink link, InetSocketAddress address) {
-        ChannelFuture attempt = new Bootstrap()
+    void dial(DialedLink.Attempt attempt) {
+        ChannelFactory<SocketChannel> channels = SocketKind::newSocketChannel;
+        ChannelFuture connecting = new Bootstrap()
                 .group(io)
-                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channelFactory(channels)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(initializer(link))
-                .connect(address);
+                .handler(initializer(attempt))
+                .connect(attempt.to);
         // With no file descriptor left there is no channel, and so no TcpConnection to report the failure.
-        if (attempt.cause() != null && !(attempt.channel() instanceof SocketChannel)) {
-            context.complain("cannot open a socket: " + attempt.cause());
-            link.closed();
+        if (connecting.cause() != null && !(connecting.channel() instanceof SocketChannel)) {
+            context.complain("cannot open a socket: " + connecting.cause());
+            attempt.failed();
         }
     }
 
-    private ChannelInitializer<Channel> initializer(@Nullable DialedLink dialer) {
+    private ChannelInitializer<Channel> initializer(DialedLink.@Nullable Attempt dialer) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -90,7 +79,7 @@ final class Sockets {
         };
     }
 
-    private void configure(Channel channel, @Nullable DialedLink dialer) {
+    private void configure(Channel channel, DialedLink.@Nullable Attempt dialer) {
         SslContext tls = dialer == null ? context.credentials.accepting : context.credentials.dialing;
         var connection = new TcpConnection(this, channel, dialer);
         connections.add(connection);

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Locale;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -45,10 +46,14 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private final SocketContext context;
     private final Sockets sockets;
     private final Channel channel;
-    private final @Nullable DialedLink dialer;
+    private final DialedLink.@Nullable Attempt dialer;
     private final FrameDecoder decoder = new FrameDecoder(this);
     /** Of an accepted connection, until its hello. */
     private @Nullable Handshake handshake;
+
+    // Its entry in SocketContext.callers, if a node has dialled it.
+    private String callerName = "";
+    private @Nullable InetSocketAddress callerAddress;
 
     private @Nullable SocketLink link;
     private boolean closed;
@@ -60,7 +65,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private int silentSweeps;
     private boolean condemned;
 
-    TcpConnection(Sockets sockets, Channel channel, @Nullable DialedLink dialer) {
+    TcpConnection(Sockets sockets, Channel channel, DialedLink.@Nullable Attempt dialer) {
         this.sockets = sockets;
         this.context = sockets.context;
         this.channel = channel;
@@ -163,7 +168,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         context.complain("dropped a frame from " + link + ": the memory for frames that are arriving is used up");
     }
 
-    private void answered(DialedLink dialed, Reader answer) {
+    private void answered(DialedLink.Attempt attempt, Reader answer) {
         String refusal = Hello.readRefusal(answer);
         if (!refusal.isEmpty()) {
             refuse(refusal);
@@ -171,8 +176,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
         long process = answer.i64();
         String advertised = answer.string();
-        open(dialed, process);
-        dialed.answeredBy(advertised);
+        if (attempt.isKept(advertised)) open(attempt.link(), process);
+        else close();
     }
 
     private void greeted(Hello hello) {
@@ -182,6 +187,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (!refusal.isEmpty()) {
             refuse(refusal);
             return;
+        }
+        if (hello.role() == Link.Role.NODE && channel.remoteAddress() instanceof InetSocketAddress from) {
+            callerName = hello.advertised();
+            callerAddress = from;
+            context.callers.put(callerName, from);
         }
         greet(context.hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
@@ -338,9 +348,13 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         decoder.close();
         if (link != null) sockets.admission.closed();
         channel.close();
-        SocketLink ended = link != null ? link : dialer;
+        context.callers.remove(callerName, callerAddress);
+        SocketLink ended = link;
         link = null;
-        if (ended == null) return;
+        if (ended == null) {
+            if (dialer != null) dialer.failed();
+            return;
+        }
         sockets.deduper.remove(ended);
         ended.closed();
     }

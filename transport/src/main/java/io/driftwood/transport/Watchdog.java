@@ -7,13 +7,13 @@ import java.util.function.LongSupplier;
  * Notices when callbacks hold up a client's loop (step 3 of {@link CallbackQueue}).
  *
  * <p>It counts its own looks and not the time, so a pause of the whole process condemns nobody. A thread that waits is given
- * 0.1 s. One that seems to run is given 0.5 s, since it may only lack a core; a read of a socket or a wait for a class to
+ * 0.1 s. One that seems to run is given 0.4 s, since it may only lack a core; a read of a socket or a wait for a class to
  * be initialised looks the same. Many callbacks that each block for a moment add up, for as long as they are of one turn.
  */
 final class Watchdog {
     private static final long LOOK_EVERY_NS = 25_000_000;
-    private static final int MAX_STRIKES = 20;
-    private static final int STRIKES_FOR_WAITING = 5;
+    private static final int MAX_STRIKES = 16;
+    private static final int STRIKES_FOR_WAITING = 4;
 
     /** At under a millisecond each, callbacks are the program's load, which another thread would do no sooner. */
     private static final int MIN_CALLBACKS_A_LOOK = 25;

@@ -25,7 +25,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -99,22 +98,6 @@ class EventLoopTest {
             frames.forEach(frame -> send(port, frame));
             for (byte[] frame : frames) assertArrayEquals(frame, replies.take());
         }
-    }
-
-    /** Two nodes have changed places, and the first answer of DNS is an old one. */
-    @Test
-    void aLinkThatHasReachedAnotherNodeFollowsItsName() throws Exception {
-        int port = node(0, (from, frame) -> from.send(new byte[] {1}, 0, 1)).port();
-        var moved = EventLoop.forNode(new Address("127.0.0.2", port), "localhost:" + port, Credentials.NONE);
-        loops.add(moved);
-        moved.start(() -> new Peer((from, frame) -> from.send(new byte[] {2}, 0, 1), new LinkedBlockingQueue<>()));
-
-        client.lookUpBy(name -> Address.lookUp("127.0.0.1"));
-        send(port, (byte) 0);
-        assertArrayEquals(new byte[] {1}, replies.take());
-        client.lookUpBy(name -> Address.lookUp("127.0.0.2"));
-        do send(port, (byte) 0);
-        while (!Arrays.equals(new byte[] {2}, replies.poll(100, TimeUnit.MILLISECONDS)));
     }
 
     @Test

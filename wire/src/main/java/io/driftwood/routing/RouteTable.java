@@ -64,6 +64,7 @@ final class RouteTable {
     void update(List<NodeEntry> next) {
         nodes = next;
         groups = null;
+        for (NodeEntry node : next) if (!ids.containsKey(node.address())) network.expect(node.address());
         addresses.clear();
         ids.clear();
         for (NodeEntry node : next) {

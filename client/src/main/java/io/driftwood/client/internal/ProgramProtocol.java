@@ -16,6 +16,7 @@ import io.driftwood.client.internal.routing.ClusterMapCache;
 import io.driftwood.client.internal.routing.CoordinatorLocator;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.LeaderLocators;
+import io.driftwood.client.internal.routing.Seeds;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.AdminClient;
@@ -93,7 +94,7 @@ public final class ProgramProtocol implements Actor {
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
 
-    /** @param cluster the only one that it may join, or 0 for whichever answers first */
+    /** @param cluster the only one that it may join, or 0 for the one that most seeds are of */
     public ProgramProtocol(
             Loop platform,
             Network network,
@@ -106,7 +107,8 @@ public final class ProgramProtocol implements Actor {
         loop = new ProgramLoop(platform);
 
         router = new ProgramRouter(platform, network, this::handle, this::rerouted);
-        maps = new ClusterMapCache(loop, encoder, router, seeds, cluster);
+        var known = new Seeds(loop, router, seeds, cluster, this::mapCame, why -> close(why, () -> {}));
+        maps = new ClusterMapCache(loop, encoder, router, known, cluster);
         var locators = new LeaderLocators(loop, maps);
         var forwarding = new ForwardingCache();
         selector = new ShardSelector(loop, maps, locators, forwarding);
@@ -156,6 +158,19 @@ public final class ProgramProtocol implements Actor {
     /** The same, once it has sent the acknowledgements and releases that it owes (T2), or has tried for a few seconds. */
     public void closeInOrder(CallFailure why, Runnable then) {
         channels.close(why, () -> close(why, then));
+    }
+
+    /** The node has refused a connection, and not for being busy. */
+    public void turnedAwayBy(String address, String reason) {
+        // Once in, one node that turns us away is no worse than one that is down.
+        if (maps.seeds().hasChosen()) return;
+        admin.refusedBy(address, reason);
+        maps.seeds().refused(address, reason);
+    }
+
+    /** The address is out of reach, and its name cannot be looked up. */
+    public void unresolved(String address, String why) {
+        maps.seeds().unresolved(address, why);
     }
 
     public void askForMap(String address) {
@@ -303,17 +318,7 @@ public final class ProgramProtocol implements Actor {
 
     private void fromDirectory(MessageType type, Link from, Reader in) {
         switch (type) {
-            case MAP -> {
-                boolean first = maps.isEmpty();
-                ClusterMap map = MapMessage.read(in).map();
-                if (!maps.received(from, map)) return;
-                if (map.lost().evicts(id())) expired(new ExpiredMessage(id()));
-                router.update(map);
-                selector.update(map);
-                onMap.accept(map);
-                lease.mapChanged();
-                if (first) admin.redirected();
-            }
+            case MAP -> maps.seeds().offered(from, MapMessage.read(in).map());
             case REDIRECT -> {
                 if (!maps.redirected(Refs.DIRECTORY, from, RedirectMessage.read(in))) return;
                 lease.redirected();
@@ -345,6 +350,17 @@ public final class ProgramProtocol implements Actor {
         }
     }
 
+    private void mapCame(Link from, ClusterMap map) {
+        boolean first = maps.isEmpty();
+        if (!maps.received(from, map)) return;
+        if (map.lost().evicts(id())) expired(new ExpiredMessage(id()));
+        router.update(map);
+        selector.update(map);
+        onMap.accept(map);
+        lease.mapChanged();
+        if (first) admin.redirected();
+    }
+
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
         switch (type) {
             case REPLY -> session.replied(from, reply.read(in), in);
@@ -371,7 +387,9 @@ public final class ProgramProtocol implements Actor {
     @Override
     public void disconnected(Link link) {
         Link lost = router.disconnected(link);
-        if (lost != null && isRunning()) sessions.disconnected(lost);
+        if (lost == null || !isRunning()) return;
+        sessions.disconnected(lost);
+        maps.seeds().disconnected(lost);
     }
 
     private void rerouted(Link link) {

@@ -117,7 +117,8 @@ public final class Lease {
 
     private String whyNotJoined() {
         if (maps.isEmpty() && maps.hasMetAnother()) return "only another cluster than its own answered at " + maps;
-        if (maps.isEmpty()) return "no cluster answered at " + maps + "; is it running, and has it formed?";
+        if (maps.isEmpty())
+            return "no cluster answered at " + maps + maps.seeds().whyNone() + "; is it running, and has it formed?";
         return state == State.JOINING ? obstacle : "the cluster has no open shard yet";
     }
 

@@ -22,19 +22,19 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMapCache {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMapCache.class);
     private static final long REFRESH_NS = 200 * MS;
+    private static final int SEEDS_AT_ONCE = 5;
     static final long FRESH_NS = 2000 * MS;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
     private final Routes routes;
     private final Network network;
-    private final List<String> seeds;
+    private final Seeds seeds;
 
     private long askedNs;
     private long askedAnyNs;
     private long confirmedNs;
     private long latestAtNs;
-    private int turn;
 
     /** The latest that a node has sent, of those that were no news. */
     private ClusterMap olderMap = ClusterMap.EMPTY;
@@ -47,8 +47,7 @@ public final class ClusterMapCache {
 
     private boolean hasMetAnother;
 
-    public ClusterMapCache(
-            ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds, long cluster) {
+    public ClusterMapCache(ProgramLoop loop, MessageEncoder encoder, Network network, Seeds seeds, long cluster) {
         this.cluster = cluster;
         this.loop = loop;
         this.encoder = encoder;
@@ -60,7 +59,6 @@ public final class ClusterMapCache {
         askedAnyNs = askedNs;
         confirmedNs = askedNs;
         latestAtNs = askedNs;
-        turn = loop.random().nextInt(seeds.size());
     }
 
     /** The map seems out of date. Asks the next seed, and a node at random, since the seeds may be long gone. */
@@ -68,9 +66,9 @@ public final class ClusterMapCache {
         if (loop.now() - askedAnyNs < REFRESH_NS) return;
         askForAnyVersionIfDue();
         askedAnyNs = loop.now();
-        ask(nextSeed());
+        ask(seeds.next());
         List<ClusterMap.NodeEntry> nodes = routes.map().nodes();
-        if (nodes.isEmpty()) for (int i = 1; i < Math.min(seeds.size(), 3); i++) ask(nextSeed());
+        if (nodes.isEmpty()) for (int i = 1; i < Math.min(seeds.size(), SEEDS_AT_ONCE); i++) ask(seeds.next());
         else ask(network.link(nodes.get(loop.random().nextInt(nodes.size())).address()));
     }
 
@@ -82,7 +80,7 @@ public final class ClusterMapCache {
         List<ClusterMap.NodeEntry> nodes = routes.map().nodes();
         anyVersionTurn++;
         for (String address : List.of(
-                seeds.get(anyVersionTurn % seeds.size()),
+                seeds.get(anyVersionTurn),
                 nodes.get(anyVersionTurn % nodes.size()).address())) askForAnyVersion(address);
     }
 
@@ -137,9 +135,8 @@ public final class ClusterMapCache {
         return loop.now() - confirmedNs < FRESH_NS;
     }
 
-    public Link nextSeed() {
-        turn = (turn + 1) % seeds.size();
-        return network.link(seeds.get(turn));
+    public Seeds seeds() {
+        return seeds;
     }
 
     public Link link(String address) {
@@ -203,6 +200,6 @@ public final class ClusterMapCache {
 
     @Override
     public String toString() {
-        return String.join(", ", seeds);
+        return seeds.toString();
     }
 }

@@ -73,7 +73,8 @@ public final class AdminClient {
         if (leftNs <= 0) {
             open.remove(question.id);
             String who = question.address == null ? "the cluster at " + maps : question.address;
-            question.caller.failed(CallFailure.refused(who + " did not answer '" + question.command + "' in time"));
+            question.caller.failed(CallFailure.refused(who + " did not answer '" + question.command + "' in time"
+                    + maps.seeds().whyNone()));
             return;
         }
         boolean again = question.sendings++ > 0;
@@ -85,7 +86,9 @@ public final class AdminClient {
             Link coordinator = routes.toLeader(Refs.DIRECTORY);
             if (coordinator != null) send(question, coordinator);
             if (again || coordinator == null) maps.refresh();
-            if (coordinator == null || question.sendings > 3) send(question, maps.nextSeed());
+            boolean asksSeed = coordinator == null ? again || !maps.seeds().mayDisagree() : question.sendings > 3;
+            Link seed = asksSeed ? maps.seeds().nextForCommand() : null;
+            if (seed != null) send(question, seed);
         }
         loop.after(Math.min(leftNs, RESEND_NS), () -> repeat(question, deadlineNs));
     }
@@ -107,6 +110,14 @@ public final class AdminClient {
         if (question == null) return;
         if (answer.ok()) question.caller.done(answer.bytes());
         else question.caller.failed(CallFailure.badArgument(new String(answer.bytes(), StandardCharsets.UTF_8)));
+    }
+
+    /** The node will not let the client in, so what is asked of that very node fails now. */
+    public void refusedBy(String address, String reason) {
+        for (Question question : List.copyOf(open.values())) {
+            if (address.equals(question.address) && open.remove(question.id) != null)
+                question.caller.failed(CallFailure.badArgument(address + ": " + reason));
+        }
     }
 
     public void end(CallFailure why) {
