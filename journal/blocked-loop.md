@@ -35,6 +35,9 @@ Every client stayed on the heap, at 384 KiB each. The automatic scope's owner wa
 Cutting that one edge would have left the Cleaner's thread, and a client for each handle that the application kept. The loop now polls a reference queue of its own.
 `completeOnTimeout` and `delayedExecutor` went too: their thread is the application's to block, it never ends, and the executor ran the rejoin on the common pool.
 
+That freed the memory, but not the class loader. A heap dump showed two more roots, both Netty's: a thread-local on the thread that had called `connect`, and a
+listener that its allocator adds to the flight recorder. `NettyTraces` deals with both.
+
 ## For a client with several loops
 
 Give each its own queue. The rule to keep is that protocol code reaches the application only through `LoopThread.callBack`, and that what is chained to a future posts to the loop like any caller.

@@ -70,6 +70,10 @@ public final class Credentials {
 
     /** A program's or an operator's, from the authority's certificate in PEM form and a token. */
     public static Credentials ofToken(String authorityPem, String token) {
+        return NettyTraces.without(() -> withToken(authorityPem, token));
+    }
+
+    private static Credentials withToken(String authorityPem, String token) {
         try {
             return new Credentials(
                     client(authorityPem).build(), null, CredentialTexts.token(token), List.of(), List.of());

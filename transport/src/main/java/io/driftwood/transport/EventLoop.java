@@ -94,7 +94,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     /** The loop of a program or an operator, which only dials. */
     public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
         credentials.readTokenAgain();
-        return new EventLoop(threadName, new Hello(role, "", "", 0), credentials, new MemoryBudget());
+        return NettyTraces.without(() -> new EventLoop(threadName, new Hello(role, "", "", 0), credentials, new MemoryBudget()));
     }
 
     /** The loop of a node, which listens too. */
@@ -105,7 +105,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     /** @param memory what its connections and their buffers are counted in */
     public static EventLoop forNode(Address listen, String advertised, Credentials credentials, MemoryBudget memory) {
         var hello = new Hello(Link.Role.NODE, advertised, "", new SecureRandom().nextLong());
-        var loop = new EventLoop("driftwood-node", hello, credentials, memory);
+        var loop = NettyTraces.without(() -> new EventLoop("driftwood-node", hello, credentials, memory));
         loop.listen = listen;
         return loop;
     }
