@@ -36,7 +36,8 @@ Cutting that one edge would have left the Cleaner's thread, and a client for eac
 `completeOnTimeout` and `delayedExecutor` went too: their thread is the application's to block, it never ends, and the executor ran the rejoin on the common pool.
 
 That freed the memory, but not the class loader. A heap dump showed two more roots, both Netty's: a thread-local on the thread that had called `connect`, and a
-listener that its allocator adds to the flight recorder. `NettyTraces` deals with both.
+listener that its allocator adds to the flight recorder. `NettyTraces` deals with both. A third is the JDK's: it caches the last record class whose `equals` was linked,
+softly in Java 25 and firmly in 17, until another takes its place. An application's own records do the same.
 
 ## For a client with several loops
 

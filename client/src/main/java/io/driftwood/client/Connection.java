@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /** An engine and the loop that runs it: our own thread and sockets, or the loop of whoever embeds the client. */
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
+    private static final long BRIEF_NS = 200_000_000;
 
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
@@ -76,6 +77,11 @@ final class Connection {
     void close() {
         CompletableFuture<Void> done = closeAsync();
         if (ownLoop != null && !engine.isOnLoop()) awaitEnd(done);
+    }
+
+    /** After a join that has failed. If the cluster may have let it in, it stays for longer than this, in order to leave. */
+    void awaitEndBriefly() {
+        if (Waiter.awaitAlone(closed, BRIEF_NS)) awaitEnd(closed);
     }
 
     /** Waits for a close, and then for the loop's thread, which is what has announced it. */

@@ -58,7 +58,12 @@ public final class Driftwood implements AutoCloseable {
     public static Driftwood connect(Options options) {
         Options own = options.forNewClient();
         Connection connection = Connection.open(own, Link.Role.PROGRAM);
-        return connection.engine.await(join(connection, own));
+        try {
+            return connection.engine.await(join(connection, own));
+        } catch (DriftwoodException failure) {
+            connection.awaitEndBriefly();
+            throw failure;
+        }
     }
 
     public static CompletableFuture<Driftwood> connectAsync(Options options) {

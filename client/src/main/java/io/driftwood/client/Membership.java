@@ -99,8 +99,7 @@ final class Membership {
     /** The same, but it waits for a successor if it may, so that a caller who has just been told of the expiry can simply start again. */
     Joined usable(long timeoutNs) {
         CompletableFuture<Void> pending = rejoined;
-        if (!pending.isDone() && !isOnAnyLoop())
-            Waiter.awaitAlone(pending, timeoutNs);
+        if (!pending.isDone() && !isOnAnyLoop()) Waiter.awaitAlone(pending, timeoutNs);
         return current;
     }
 

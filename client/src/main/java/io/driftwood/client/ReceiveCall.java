@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,11 @@ abstract class ReceiveCall<R> implements Receive {
         /** What its caller was given, if that has the message in it: its result, or an {@link UnreadableMessageException}. */
         private volatile @Nullable Object offered;
 
+        /** Set by whichever comes first: the offer, or the loop's ending of the call. That one only settles the future at first. */
+        private final AtomicBoolean isDecided = new AtomicBoolean();
+
+        private boolean hasLoopDecided;
+
         Acknowledging(HandleOwner owner, Function<Message, CompletableFuture<T>> readRest) {
             super(owner);
             this.readRest = readRest;
@@ -140,20 +146,25 @@ abstract class ReceiveCall<R> implements Receive {
             if (wrapped == null) {
                 Optional<T> result = Optional.of(value);
                 offered = result;
-                return promise.complete(result);
+                return isDecided.compareAndSet(false, true) && promise.complete(result);
             }
             var unreadable = new UnreadableMessageException(message, failure);
             offered = unreadable;
-            return promise.completeExceptionally(unreadable);
+            return isDecided.compareAndSet(false, true) && promise.completeExceptionally(unreadable);
         }
 
         @Override
         public boolean endAndTellIfReceived(CallFailure why) {
-            if (!promise.isDone()) failed(why);
+            hasLoopDecided |= isDecided.compareAndSet(false, true);
+            if (hasLoopDecided) {
+                failed(why);
+                return false;
+            }
+            // The offer's very next step completes it, with none of the application's code in between.
+            while (!promise.isDone()) Thread.onSpinWait();
             // A caller can also complete the future itself, as a timeout does.
-            return promise.isDone()
-                    && promise.handle((value, failure) -> offered != null && (value == offered || failure == offered))
-                            .join();
+            return promise.handle((value, failure) -> offered != null && (value == offered || failure == offered))
+                    .join();
         }
     }
 }

@@ -88,7 +88,7 @@ final class NameService {
     }
 
     private DnsClient dnsFor(ResolvConf conf) {
-        if (dns != null && dns.conf.equals(conf)) return dns;
+        if (dns != null && dns.conf.isSameAs(conf)) return dns;
         if (dns != null) dns.close();
         dns = new DnsClient(loop, conf);
         return dns;

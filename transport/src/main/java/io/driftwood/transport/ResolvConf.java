@@ -60,6 +60,11 @@ record ResolvConf(List<InetSocketAddress> servers, List<String> searchDomains, i
         return new ResolvConf(List.copyOf(servers), domains, ndots);
     }
 
+    /** Not a record's own {@code equals}, whose class the JDK keeps in a cache, and so keeps from being unloaded. */
+    boolean isSameAs(ResolvConf other) {
+        return servers.equals(other.servers) && searchDomains.equals(other.searchDomains) && ndots == other.ndots;
+    }
+
     /** Like the C library, it skips one that it cannot read. */
     private static void addServer(String word, List<InetSocketAddress> servers) {
         Matcher withPort = WITH_PORT.matcher(word);

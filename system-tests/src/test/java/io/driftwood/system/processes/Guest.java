@@ -90,6 +90,7 @@ public final class Guest {
         long direct = usedDirect();
         int descriptors = descriptors();
         for (int i = 0; i < JOBS; i++) job(options);
+        assertEquals(threads, threads(), "threads, just after a failed connect");
         Driftwood.connect(options).close();
         assertEquals(threads, threads(), "threads, just after a close");
         assertEquals(descriptors, descriptors(), "descriptors");

@@ -20,6 +20,7 @@ class SomebodyElsesJvmTest extends ClusterCase {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx256m",
+                        "-XX:SoftRefLRUPolicyMSPerMB=0",
                         "-cp",
                         System.getProperty("java.class.path"),
                         main.getName(),
@@ -44,6 +45,14 @@ class SomebodyElsesJvmTest extends ClusterCase {
     private void assertEndsWell(Process process) throws InterruptedException {
         assertTrue(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS), this::output);
         assertEquals(0, process.exitValue(), this::output);
+    }
+
+    /** A shutdown hook or a thread-local that was left would show as memory, or keep the class loader. */
+    @Test
+    void closedClientsAndFailedConnectsLeaveNoMemoryThreadDescriptorOrClassLoader() throws Exception {
+        start(plan(3).tls(true));
+        assertEndsWell(launch(Guest.class, "jobs"));
+        assertEndsWell(launch(Guest.Container.class, "deployed"));
     }
 
     @Test
