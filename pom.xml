@@ -22,6 +22,7 @@
     <module>raft</module>
     <module>core</module>
     <module>server</module>
+    <module>convert</module>
     <module>embedded</module>
     <module>spring-boot-starter</module>
     <module>simulator</module>

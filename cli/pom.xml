@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-convert</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
       <artifactId>driftwood-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -50,6 +50,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
             RestoreCommand.class,
+            ConvertCommand.class,
             SimulateCommand.class,
             TortureCommand.class,
         })

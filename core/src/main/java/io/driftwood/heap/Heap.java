@@ -478,6 +478,27 @@ public final class Heap {
             usedTypes.note((int) getLong(slot, 0));
     }
 
+    /** Begins a heap that goes on from another's references. Each of its slots is then to be adopted once. */
+    public void inherit(int slotCount, int baseGeneration) {
+        check(slots.end() == 0 && slotCount <= Refs.MAX_SLOTS, "only an empty heap inherits slots");
+        raiseEpoch(baseGeneration >>> Refs.COUNT_BITS);
+        startEpochAt(baseGeneration & ((1 << Refs.COUNT_BITS) - 1));
+        slots.extendTo(slotCount);
+    }
+
+    /** Makes a blank object that has this very reference. */
+    public void adopt(long ref) {
+        check(isLocal(ref) && slots.get(Refs.slot(ref)) == 0, "H1: a slot is adopted once");
+        slots.restore(Refs.slot(ref), Refs.generation(ref) | Slots.LIVE);
+        allocated++;
+    }
+
+    /** H1: the slot is free, and will give out only later generations than this. */
+    public void adoptFree(int slot, int generation) {
+        check(slots.get(slot) == 0, "H1: a slot is adopted once");
+        slots.restore(slot, generation & Slots.GENERATION);
+    }
+
     /** One past the highest slot ever used. */
     public int slotCount() {
         return slots.end();

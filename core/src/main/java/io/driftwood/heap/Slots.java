@@ -136,7 +136,7 @@ final class Slots {
         return cursor;
     }
 
-    private void extendTo(int newEnd) {
+    void extendTo(int newEnd) {
         end = newEnd;
         while ((long) chunks.length << CHUNK_BITS < end) {
             chunks = Arrays.copyOf(chunks, chunks.length + 1);

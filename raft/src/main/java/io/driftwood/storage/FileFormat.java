@@ -1,6 +1,8 @@
 package io.driftwood.storage;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
@@ -10,29 +12,56 @@ import java.util.zip.CRC32C;
  *
  * The checksum tells another version's file, which must be left alone, from a corrupt one, which is repaired.
  */
-final class FileFormat {
-    static final int VERSION = 8;
-    static final int STAMP_BYTES = 12;
+public final class FileFormat {
+    public static final int VERSION = 8;
+    public static final int STAMP_BYTES = 12;
+
+    /** No format has this version. So a file with its stamp keeps the nodes of every release off a directory. */
+    public static final int BEING_CONVERTED = 0;
 
     private static final int MAGIC = 0x44575244; // "DRWD"
 
     private final CRC32C crc = new CRC32C();
 
     void putStamp(ByteBuffer buffer) {
-        buffer.putInt(0, MAGIC).putInt(4, VERSION).putInt(8, checksum(buffer, 0, 8, 0));
+        putStamp(buffer, VERSION);
+    }
+
+    /** @param buffer little-endian */
+    public static void putStamp(ByteBuffer buffer, int version) {
+        buffer.putInt(0, MAGIC).putInt(4, version).putInt(8, new FileFormat().checksum(buffer, 0, 8, 0));
+    }
+
+    /** The version of the file that begins with these bytes, unless its stamp is missing or corrupt. */
+    public static OptionalInt versionOf(byte[] start) {
+        ByteBuffer buffer = ByteBuffer.wrap(start).order(ByteOrder.LITTLE_ENDIAN);
+        return start.length >= STAMP_BYTES && new FileFormat().isSound(buffer)
+                ? OptionalInt.of(buffer.getInt(4))
+                : OptionalInt.empty();
+    }
+
+    private boolean isSound(ByteBuffer stamp) {
+        return startsWithMagic(stamp, 0) && stamp.getInt(8) == checksum(stamp, 0, 8, 0);
     }
 
     /** @throws StorageException if the stamp is sound but is another version's */
     boolean hasStamp(ByteBuffer buffer, String file) {
-        if (!startsWithMagic(buffer, 0) || buffer.getInt(8) != checksum(buffer, 0, 8, 0)) return false;
-        int version = buffer.getInt(4);
-        if (version == VERSION) return true;
+        if (!isSound(buffer)) return false;
+        if (buffer.getInt(4) != VERSION) throw refusal("the data directory's file " + file, buffer.getInt(4));
+        return true;
+    }
+
+    /** What an operator is told of something that is in another version. */
+    public static StorageException refusal(String what, int version) {
+        String see = ". See Upgrading in docs/operations.md";
+        if (version == BEING_CONVERTED)
+            return new StorageException(what + " is being converted: finish that with `driftwood convert`" + see);
         String remedy = version < VERSION
                 ? "stop every node, and bring the cluster's data over with `driftwood convert`"
                 : "run the release that wrote it";
-        throw new StorageException(("the data directory's file %s is in format %d, and this Driftwood reads format %d."
-                        + " Nothing has been changed: %s. See Upgrading in docs/operations.md")
-                .formatted(file, version, VERSION, remedy));
+        return new StorageException(
+                "%s is in format %d, and this Driftwood reads format %d. Nothing has been changed: %s%s"
+                        .formatted(what, version, VERSION, remedy, see));
     }
 
     static boolean startsWithMagic(ByteBuffer buffer, int at) {

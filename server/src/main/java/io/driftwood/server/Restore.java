@@ -8,6 +8,7 @@ import io.driftwood.founding.FoundingPlan;
 import io.driftwood.node.Backup;
 import io.driftwood.node.DirectoryCopy;
 import io.driftwood.platform.StillLoop;
+import io.driftwood.server.disk.DataDirectories;
 import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
@@ -34,8 +35,6 @@ import java.util.stream.Stream;
 public final class Restore {
     /** All is written here first, so that what a crash leaves is not taken for the result. */
     private static final String UNFINISHED = "unfinished-restore";
-
-    private static final int MAX_DEPTH = 8;
 
     /** @param path of a data directory, within the backup and within what is restored */
     public record Part(Path path, String address) {}
@@ -69,21 +68,10 @@ public final class Restore {
 
     private static List<Path> dataDirectories(Path from) throws IOException {
         if (!Files.isDirectory(from)) throw new IllegalArgumentException("there is no directory " + from);
-        List<Path> found = new ArrayList<>();
-        search(from, MAX_DEPTH, found);
+        List<Path> found = DataDirectories.under(from);
         if (found.isEmpty() || found.contains(from))
             throw new IllegalArgumentException(from + " must hold a copy of each node's data directory");
         return found;
-    }
-
-    private static void search(Path directory, int depth, List<Path> found) throws IOException {
-        List<Path> entries = list(directory);
-        if (entries.stream()
-                .anyMatch(entry -> Files.isRegularFile(entry)
-                        && String.valueOf(entry.getFileName()).startsWith("record-cluster"))) found.add(directory);
-        for (Path entry : entries) {
-            if (depth > 0 && Files.isDirectory(entry)) search(entry, depth - 1, found);
-        }
     }
 
     private void checkSealed(Path directory) throws IOException {

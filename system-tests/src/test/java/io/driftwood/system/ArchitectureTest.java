@@ -45,6 +45,7 @@ class ArchitectureTest {
             Map.entry("founding", "directory raft storage"),
             Map.entry("node", "founding gc directory raft routing shard storage"),
             Map.entry("server", "founding directory node raft shard storage transport"),
+            Map.entry("convert", "founding node raft server shard storage"),
             Map.entry("simulator", "client founding gc directory heap node raft routing shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
@@ -52,7 +53,7 @@ class ArchitectureTest {
             Map.entry("spring", "client embedded"),
             Map.entry("admin", "client server transport"),
             Map.entry("bench", "admin client freight"),
-            Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),
+            Map.entry("cli", "admin bench client convert directory node server simulator storage torture transport"),
             Map.entry("build", ""),
             Map.entry("testing", ""));
 

@@ -54,7 +54,7 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
     }
 
     /** As {@code driftwood run} does. */
-    void runs(Path source, String arguments, String... pieces) {
+    public void runs(Path source, String arguments, String... pieces) {
         Ended ended = start(source.toString(), arguments, _ -> {}, pieces);
         assertEquals(0, ended.code(), ended.output());
     }

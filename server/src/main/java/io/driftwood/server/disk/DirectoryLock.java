@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Keeps every other node, in this process or another, out of a data directory. */
-final class DirectoryLock implements Closeable {
+public final class DirectoryLock implements Closeable {
     static final String FILE = "lock";
 
     /** A process gives up its lock by closing any channel on the file. So it never opens a second, not even to try it. */
@@ -31,7 +31,7 @@ final class DirectoryLock implements Closeable {
     }
 
     /** @throws StorageException if a node has it */
-    static DirectoryLock take(Path directory) throws IOException {
+    public static DirectoryLock take(Path directory) throws IOException {
         Object key = Objects.requireNonNullElse(
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey(), directory.toRealPath());
         if (!HELD.add(key)) throw inUse(directory, "this process");

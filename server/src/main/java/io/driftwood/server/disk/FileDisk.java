@@ -60,6 +60,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     static FileDisk open(Path directory, Executor loop, boolean preferDirect) {
         try {
+            DirectoryFormat.check(directory);
             DurableFiles.createDirectories(directory, OwnerOnly.DIRECTORY);
             OwnerOnly.restrict(directory);
             DirectoryLock lock = DirectoryLock.take(directory);

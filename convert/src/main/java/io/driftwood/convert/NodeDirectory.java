@@ -1,0 +1,150 @@
+package io.driftwood.convert;
+
+import io.driftwood.server.disk.DirectoryFormat;
+import io.driftwood.server.disk.DirectoryLock;
+import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.storage.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A node's data directory, locked, on its way from one format to another. It may be a mount point, so all happens inside it.
+ *
+ * <pre>
+ * record-unfinished-conversion.0   the guard. Its stamp is that of no format, so a node of any release refuses the directory
+ * converting/                      the new files, while they are written
+ * converted/                       the same, once they are all durable
+ * format-N.partial/                the old files, while they are moved there
+ * format-N/                        the same, once they all have been. It stays, until the operator deletes it
+ * </pre>
+ *
+ * Each step is one rename, and which of these exist says which step is next.
+ */
+final class NodeDirectory implements AutoCloseable {
+    static final String GUARD = "record-unfinished-conversion.0";
+
+    private static final int GUARD_BYTES = 4096;
+    private static final int NUMBER_AT = 32;
+
+    /** What the nodes of any release have kept, but for the lock. An operator's own files stay where they are. */
+    private static final String NODES_FILE = "(log|checkpoint|record)-.*|reserve|stopped|stopping|copied|incomplete";
+
+    final Path path;
+    private final DirectoryLock lock;
+    private final Consumer<String> changes;
+
+    /** @param changes told of each change, once it is durable */
+    NodeDirectory(Path path, Consumer<String> changes) throws IOException {
+        this.path = path;
+        this.changes = changes;
+        lock = DirectoryLock.take(path);
+    }
+
+    /** That of the files which are in place, if they show one. */
+    OptionalInt format() throws IOException {
+        return DirectoryFormat.versions(path).stream()
+                .mapToInt(version -> version)
+                .filter(version -> version != FileFormat.BEING_CONVERTED)
+                .min();
+    }
+
+    boolean isConverted() throws IOException {
+        return guard().isEmpty() && format().equals(OptionalInt.of(FileFormat.VERSION));
+    }
+
+    /** Whether the old files may have begun to move, so that only {@link #switchOver} can go on. */
+    boolean isSwitching(int format) throws IOException {
+        return guard().isPresent() && (Files.exists(partial(format)) || Files.exists(kept(format)));
+    }
+
+    OptionalLong guard() throws IOException {
+        if (Files.notExists(path.resolve(GUARD))) return OptionalLong.empty();
+        return OptionalLong.of(
+                ByteBuffer.wrap(Files.readAllBytes(path.resolve(GUARD))).getLong(NUMBER_AT));
+    }
+
+    /** From now on no node runs here. */
+    void putGuard(int format, long number) throws IOException {
+        if (guard().equals(OptionalLong.of(number))) return;
+        checkHasNoKeptFiles(format);
+        ByteBuffer bytes = ByteBuffer.allocate(GUARD_BYTES);
+        FileFormat.putStamp(bytes.duplicate().order(ByteOrder.LITTLE_ENDIAN), FileFormat.BEING_CONVERTED);
+        // Under a name that no node takes for a record, until it is whole.
+        Path draft = path.resolve("guard");
+        DurableFiles.write(draft, bytes.putLong(NUMBER_AT, number).array());
+        move(draft, path.resolve(GUARD));
+    }
+
+    /** They would be taken for the sign of a switch that has begun. An operator who has gone back leaves them empty. */
+    void checkHasNoKeptFiles(int format) throws IOException {
+        for (Path place : List.of(partial(format), kept(format))) {
+            if (Files.exists(place) && !nodesFiles(place).isEmpty())
+                throw new ConversionException(place + " has the files of an earlier conversion. Move them away first");
+            if (Files.exists(place)) DurableFiles.delete(place);
+        }
+    }
+
+    /** An empty place for the new files. Whatever an earlier attempt has written may be of another plan. */
+    Path beginNewFiles() throws IOException {
+        FileTrees.delete(path.resolve("converted"));
+        FileTrees.delete(path.resolve("converting"));
+        return path.resolve("converting");
+    }
+
+    void endNewFiles() throws IOException {
+        DurableFiles.syncTree(path.resolve("converting"));
+        move(path.resolve("converting"), path.resolve("converted"));
+    }
+
+    /** Puts the old files aside, and any new ones in their place. It goes on from wherever an earlier call got to. */
+    void switchOver(int format) throws IOException {
+        if (Files.notExists(kept(format))) {
+            DurableFiles.createDirectories(partial(format));
+            for (Path file : nodesFiles(path)) move(file, partial(format).resolve(file.getFileName()));
+            move(partial(format), kept(format));
+        }
+        Path converted = path.resolve("converted");
+        if (Files.exists(converted)) {
+            for (Path file : nodesFiles(converted)) move(file, path.resolve(file.getFileName()));
+            FileTrees.delete(converted);
+        }
+        DurableFiles.delete(path.resolve(GUARD));
+        changes.accept("deleted " + path.resolve(GUARD));
+    }
+
+    Path kept(int format) {
+        return path.resolve("format-" + format);
+    }
+
+    private Path partial(int format) {
+        return path.resolve("format-" + format + ".partial");
+    }
+
+    private void move(Path from, Path to) throws IOException {
+        // A rename would replace it without a word.
+        if (Files.exists(to) && !to.endsWith(GUARD)) throw new ConversionException(to + " is in the way of " + from);
+        DurableFiles.move(from, to);
+        changes.accept("moved " + from + " to " + to);
+    }
+
+    private static List<Path> nodesFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches(NODES_FILE) && !file.endsWith(GUARD))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

@@ -1,0 +1,236 @@
+package io.driftwood.convert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.server.disk.DirectoryFormat;
+import io.driftwood.server.disk.Seal;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.storage.FileFormat;
+import io.driftwood.testing.Slow;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The release's own simulator loses all power in the middle of a storm. Its disks are converted, with interruptions, and this build
+ * must then serve just what the release serves when it starts on the same disks. {@code -Dconversions=N} runs more seeds.
+ */
+@Slow
+class SimulatedConversionTest {
+    private static final int SEEDS = Integer.getInteger("conversions", 12);
+    private static final int THREADS = 4;
+    private static final int SIMULATED_BLOCK_BYTES = 64;
+
+    /** How often each of the rarer things has been met. */
+    private final Map<String, Integer> met = new ConcurrentSkipListMap<>();
+
+    private Path scratch = Path.of("");
+    private Path release = Path.of("");
+
+    private static final class Interruption extends RuntimeException {}
+
+    @Test
+    void itServesWhatTheReleaseWouldHave(@TempDir Path temporary) throws Exception {
+        scratch = temporary;
+        release = ReleaseJars.fromHistory(7, System.out::println);
+        compilePowerCuts();
+        try (var threads = Executors.newFixedThreadPool(THREADS)) {
+            List<Future<?>> runs = new ArrayList<>();
+            for (int thread = 0; thread < THREADS; thread++) {
+                int[] seeds = IntStream.iterate(1 + thread, seed -> seed <= SEEDS, seed -> seed + THREADS)
+                        .toArray();
+                runs.add(threads.submit(() -> run(seeds)));
+            }
+            for (Future<?> run : runs) {
+                try {
+                    run.get();
+                } catch (ExecutionException e) {
+                    throw new AssertionError(e.getCause());
+                }
+            }
+        }
+        System.out.println(met);
+        for (String rare : List.of("deliveries", "commits", "takes", "interruptions"))
+            assertTrue(met.getOrDefault(rare, 0) > 0, "no seed has met " + rare + ": " + met);
+    }
+
+    private String classPathOfRelease() throws IOException {
+        return String.join(
+                File.pathSeparator,
+                Stream.concat(
+                                Stream.of(scratch),
+                                list(release).stream()
+                                        .filter(file -> file.toString().endsWith(".jar")))
+                        .map(Path::toString)
+                        .toList());
+    }
+
+    private void compilePowerCuts() throws IOException {
+        String[] arguments = {
+            "-proc:none",
+            "-d",
+            scratch.toString(),
+            "-cp",
+            classPathOfRelease(),
+            "src/test/resources/PowerCuts.java",
+            "src/test/java/io/driftwood/convert/VirtualClient.java"
+        };
+        assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments));
+    }
+
+    private boolean run(int[] seeds) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + release.resolve("command.options"),
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPathOfRelease(),
+                "io.driftwood.convert.PowerCuts",
+                scratch.toString()));
+        for (int seed : seeds) command.add(String.valueOf(seed));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertEquals(0, process.waitFor(), said);
+        for (int seed : seeds) {
+            try {
+                check(scratch.resolve(String.valueOf(seed)), new SeededRandom(seed));
+            } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("seed " + seed + ": " + e, e);
+            }
+        }
+        return true;
+    }
+
+    private void check(Path run, SeededRandom random) throws IOException {
+        Path top = run.resolve("disks");
+        List<Path> directories = list(top);
+        Map<Path, Map<String, Integer>> before = new TreeMap<>();
+        for (Path directory : directories) before.put(directory, hashes(directory));
+        convertWithInterruptions(top, random);
+        for (Path directory : directories) assertEquals(before.get(directory), hashes(directory.resolve("format-7")));
+        try (var cluster = new VirtualCluster(directories, random)) {
+            compare(Files.readAllLines(run.resolve("census")), cluster.census());
+        }
+        FileTrees.delete(run);
+    }
+
+    private void convertWithInterruptions(Path top, SeededRandom random) throws IOException {
+        Consumer<String> interrupter = change -> {
+            assertNoNodeCouldStartOnAPart(top);
+            if (change.endsWith("converted") && change.contains(File.separator + "n1")) countLooseEnds(top);
+            if (random.chance(2)) throw new Interruption();
+        };
+        Set<String> without = new HashSet<>();
+        try (var converter = new Converter(release, _ -> {}, interrupter, SIMULATED_BLOCK_BYTES)) {
+            while (true) {
+                try {
+                    InPlaceConversion.run(converter, top, without);
+                    return;
+                } catch (Interruption e) {
+                    met.merge("interruptions", 1, Integer::sum);
+                } catch (ConversionException e) {
+                    // The directory has listed a node that had yet to save its first map.
+                    String[] parts = String.valueOf(e.getMessage()).split("add --without ", 2);
+                    if (parts.length < 2 || !without.addAll(List.of(parts[1].split(",", -1)))) throw e;
+                }
+            }
+        }
+    }
+
+    /** A directory is whole in one format, or else it has the guard, at which the nodes of every release stop. */
+    private static void assertNoNodeCouldStartOnAPart(Path top) {
+        try {
+            for (Path directory : list(top)) {
+                Set<Integer> versions = DirectoryFormat.versions(directory);
+                if (versions.contains(FileFormat.BEING_CONVERTED)) continue;
+                if (versions.contains(FileFormat.VERSION)) {
+                    Seal seal = Seal.read(directory);
+                    assertTrue(seal != null && seal.difference(Seal.measure(directory)) == null, "it is whole");
+                } else {
+                    assertFalse(list(directory).stream().anyMatch(Files::isDirectory), "nothing has moved yet");
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void countLooseEnds(Path top) {
+        try {
+            LooseEnds ends = ConversionPlan.read(CarriedFile.PLAN.read(top.resolve("conversion.plan")))
+                    .looseEnds();
+            met.merge("deliveries", ends.deliveries().size(), Integer::sum);
+            met.merge("commits", ends.commits().size(), Integer::sum);
+            met.merge("shortcuts", ends.shortcuts().size(), Integer::sum);
+            met.merge("takes", ends.takes().size(), Integer::sum);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The only difference is that the release loses a message with the program that took it, and a conversion puts that back. */
+    private void compare(List<String> expected, List<String> found) {
+        Set<String> all = Set.copyOf(found);
+        for (String line : expected) assertTrue(all.contains(line), "the release has " + line);
+        for (String line : beginning(found, "root "))
+            assertTrue(expected.contains(line) || line.startsWith("root " + DescriptionLoader.TAKEN_MESSAGE), line);
+        for (String channel : beginning(expected, "channel ")) {
+            String start = "message of " + channel.split(" ", -1)[1] + " ";
+            List<String> waiting = beginning(expected, start);
+            List<String> now = beginning(found, start);
+            assertEquals(waiting, now.subList(Math.max(0, now.size() - waiting.size()), now.size()));
+        }
+        for (int number = 0; number < 3; number++) {
+            String message = " is " + VirtualClient.OWED + " " + number;
+            List<String> places =
+                    found.stream().filter(line -> line.endsWith(message)).toList();
+            assertEquals(1, places.size(), "a message that nobody has had is in " + places);
+            if (places.getFirst().startsWith("object")) met.merge("takes under roots", 1, Integer::sum);
+        }
+        met.merge("objects", expected.size(), Integer::sum);
+    }
+
+    private static List<String> beginning(List<String> lines, String start) {
+        return lines.stream().filter(line -> line.startsWith(start)).toList();
+    }
+
+    private static Map<String, Integer> hashes(Path directory) throws IOException {
+        Map<String, Integer> hashes = new TreeMap<>();
+        if (Files.notExists(directory)) return hashes;
+        for (String file : Seal.measure(directory).keySet())
+            hashes.put(file, Arrays.hashCode(Files.readAllBytes(directory.resolve(file))));
+        return hashes;
+    }
+
+    private static List<Path> list(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry -> !entry.toString().contains("conversion.plan"))
+                    .sorted()
+                    .toList();
+        }
+    }
+}

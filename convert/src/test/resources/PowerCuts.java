@@ -1,0 +1,123 @@
+package io.driftwood.convert;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.platform.StillLoop;
+import io.driftwood.simulator.Simulation;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.faults.FaultInjector;
+import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.workload.Workload;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.World;
+import io.driftwood.storage.Disk;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs on the release's own simulator: {@code DIRECTORY SEED...}. For each seed it cuts all power in the middle of a storm, and
+ * saves the disks. Then it lets the release itself start on those, without the programs, and saves a census of what that serves.
+ */
+final class PowerCuts {
+    /** Those after which the release goes on by itself. No disk loses what it has synced. */
+    private static final Set<FaultKind> FAULTS = EnumSet.range(FaultKind.DELAY, FaultKind.POWER_CUT);
+
+    static {
+        FAULTS.addAll(EnumSet.range(FaultKind.JOIN, FaultKind.ZOMBIE));
+    }
+
+    private final World world = new World(null);
+    private final SeededRandom random;
+    private final Simulation simulation;
+    private final Cluster cluster;
+    private final Workload workload;
+    private final FaultInjector injector;
+    private final ShadowShards shadows;
+    private final SimulatedNetwork net;
+
+    private PowerCuts(long seed) throws ReflectiveOperationException {
+        random = new SeededRandom(seed);
+        var constructor = Simulation.class.getDeclaredConstructors()[0];
+        constructor.setAccessible(true);
+        simulation = (Simulation) constructor.newInstance(world, random.split(), FAULTS, Simulation.Detail.NONE);
+        cluster = part("cluster", Cluster.class);
+        workload = part("workload", Workload.class);
+        injector = part("injector", FaultInjector.class);
+        shadows = part("shadows", ShadowShards.class);
+        net = part("net", SimulatedNetwork.class);
+    }
+
+    private <T> T part(String name, Class<T> type) throws ReflectiveOperationException {
+        var field = Simulation.class.getDeclaredField(name);
+        field.setAccessible(true);
+        return type.cast(field.get(simulation));
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        for (int i = 1; i < arguments.length; i++)
+            new PowerCuts(Long.parseLong(arguments[i])).run(Path.of(arguments[0], arguments[i]));
+    }
+
+    private void run(Path directory) throws Exception {
+        await("the cluster forms", () -> cluster.map().rootShard() != 0);
+        var taker = new VirtualClient("taker", world, net, cluster.seeds());
+        Ref channel = taker.await(taker.calls.openChannel(Place.anywhere(), 3));
+        taker.await(taker.calls.setRoot("owed", channel));
+        for (int number = 0; number < 3; number++)
+            taker.await(taker.calls.send(channel, Draft.of(VirtualClient.OWED).longs(number)));
+        boolean takesEarly = random.chance(50);
+        if (takesEarly) takeAndHearNothing(taker, channel);
+
+        injector.begin();
+        world.runFor(random.spread(300 * World.MS, 2000 * World.MS));
+        if (!takesEarly) takeAndHearNothing(taker, channel);
+        if (random.chance(70)) world.runUntil(() -> !shadows.haveNoTransactions(), World.SECOND);
+        world.runFor(random.below(3 * World.MS));
+
+        workload.stop();
+        workload.programs().forEach(program -> program.die(true));
+        taker.process.kill(true);
+        for (Machine machine : cluster.machines()) machine.crash(true);
+        for (Machine machine : cluster.machines()) save(machine, directory.resolve("disks/" + machine));
+
+        injector.heal();
+        cluster.machines().forEach(Machine::start);
+        await("the release recovers", () -> injector.isRepaired() && shadows.haveNoTransactions());
+        Files.write(directory.resolve("census"), new VirtualClient("census", world, net, cluster.seeds()).census());
+        cluster.close();
+        shadows.close();
+    }
+
+    /** If the take arrives, the only copy of its message is then in a recorded reply. */
+    private void takeAndHearNothing(VirtualClient taker, Ref channel) {
+        taker.calls.receive(channel, Duration.ofMinutes(1));
+        world.runFor(150 * World.US);
+        taker.process.pause();
+        world.runFor(20 * World.MS);
+    }
+
+    private void save(Machine machine, Path directory) throws Exception {
+        Files.createDirectories(directory);
+        Disk disk = machine.disk().copy().mount(new StillLoop(random));
+        for (String file : disk.list()) {
+            ByteBuffer bytes = disk.allocate((int) disk.size(file));
+            disk.readNow(file, 0, bytes);
+            Files.write(directory.resolve(file), bytes.array());
+        }
+    }
+
+    private void await(String what, BooleanSupplier goal) {
+        for (long endNs = world.nowNs() + VirtualClient.PATIENCE_NS; !goal.getAsBoolean(); world.runFor(20 * World.MS))
+            if (world.nowNs() > endNs || world.violation() != null)
+                throw new AssertionError("waited in vain until " + what + ": " + world.violation());
+    }
+}

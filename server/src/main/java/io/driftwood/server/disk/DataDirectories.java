@@ -1,0 +1,40 @@
+package io.driftwood.server.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the nodes' data directories in a backup, or in a local cluster's directory. */
+public final class DataDirectories {
+    private static final int MAX_DEPTH = 8;
+
+    private DataDirectories() {}
+
+    /** In order. One that is inside another is not among them: it has the files from before a conversion. */
+    public static List<Path> under(Path top) throws IOException {
+        List<Path> found = new ArrayList<>();
+        search(top, MAX_DEPTH, found);
+        return found;
+    }
+
+    private static void search(Path directory, int depth, List<Path> found) throws IOException {
+        List<Path> entries;
+        try (Stream<Path> all = Files.list(directory)) {
+            // Only root can read what a volume has at its top.
+            entries =
+                    all.filter(entry -> !entry.endsWith("lost+found")).sorted().toList();
+        }
+        if (entries.stream().anyMatch(DataDirectories::isRecord)) {
+            found.add(directory);
+            return;
+        }
+        for (Path entry : entries) if (depth > 0 && Files.isDirectory(entry)) search(entry, depth - 1, found);
+    }
+
+    static boolean isRecord(Path file) {
+        return String.valueOf(file.getFileName()).matches("record-.*\\.[01]") && Files.isRegularFile(file);
+    }
+}
