@@ -252,6 +252,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
 | [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
 | [old-program](old-program.md) | an older program's write erased the fields that a newer one had added | fixed |
+| [search-of-a-deleted-map](search-of-a-deleted-map.md) | a search of a deleted map could blame its index, and not say that the map was gone | fixed |
 | [racing-declarations](racing-declarations.md) | after a loss, programs that declared together failed or were late, and a rejoin needed the roots' shard | fixed |
 | [recover-too-soon](recover-too-soon.md) | `recover SHARD` failed if it came just after the directory had been forced | fixed |
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |

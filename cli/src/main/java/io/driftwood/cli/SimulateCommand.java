@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.simulator.ScaleSimulation;
 import io.driftwood.simulator.SeedRunner;
 import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.Subject;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.timing.LatencySimulation;
 import io.driftwood.simulator.world.CostModel;
@@ -46,6 +47,12 @@ final class SimulateCommand implements Callable<Integer> {
             description =
                     "The kinds that seeds draw from: all (the default), none, or some of ${COMPLETION-CANDIDATES}.")
     private List<String> faults = new ArrayList<>();
+
+    @Option(
+            names = "--only",
+            paramLabel = "WHAT",
+            description = "Runs only `objects` or only `collections`. Otherwise every fifth seed runs both.")
+    private @Nullable String only;
 
     @Option(names = "--without", split = ",", paramLabel = "KIND", description = "Kinds to leave out.")
     private List<String> without = new ArrayList<>();
@@ -115,7 +122,8 @@ final class SimulateCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         if (network != null) return timeReplans(network);
         if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
-        SeedRunner runner = new SeedRunner(chosenFaults(), System.out);
+        SeedRunner runner = new SeedRunner(
+                only == null ? EnumSet.allOf(Subject.class) : EnumSet.of(Subject.of(only)), chosenFaults(), System.out);
         boolean passed = seed != null ? runner.replay(seed, detail) : runner.explore(from, seeds, threads, maxFailures);
         return passed ? 0 : 1;
     }

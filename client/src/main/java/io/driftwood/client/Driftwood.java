@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,18 @@ public final class Driftwood implements AutoCloseable {
      * @param wake asks the loop for a turn
      */
     public static Embedded embed(Options options, Loop loop, Network network, Runnable wake) {
+        return embed(options, loop, network, wake, future -> {});
+    }
+
+    /**
+     * The same, for a loop that decides when other threads run too. They may then make blocking calls.
+     *
+     * @param block is given the future of each call that has to wait, on its caller's thread, and returns when that is done
+     */
+    public static Embedded embed(
+            Options options, Loop loop, Network network, Runnable wake, Consumer<CompletableFuture<?>> block) {
         Engine engine = new Engine(options, loop, network, wake, null);
+        engine.block = block;
         return new Embedded(engine, join(new Connection(engine, null), options));
     }
 

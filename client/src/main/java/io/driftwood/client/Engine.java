@@ -42,6 +42,10 @@ final class Engine implements Actor {
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
     private volatile @Nullable CallFailure expiry;
+    /** See {@link Driftwood#embed}. It is set before any caller has the client. */
+    @Nullable
+    Consumer<CompletableFuture<?>> block;
+
     /** The promises of {@link #after}. Only the loop uses it. */
     private final Set<CallFuture<Void>> timers = new LinkedHashSet<>();
 
@@ -208,6 +212,7 @@ final class Engine implements Actor {
     }
 
     <T> T await(CompletableFuture<T> future) {
+        if (block != null && !future.isDone()) block.accept(future);
         // This saves the wrapper that join would throw, and its stack trace.
         if (waiters.await(future) instanceof DriftwoodException failure) throw failure.inThisThread();
         try {

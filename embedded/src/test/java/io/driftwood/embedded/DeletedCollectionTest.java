@@ -16,8 +16,11 @@ import io.driftwood.client.Span;
 import io.driftwood.client.Watch;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
@@ -64,6 +67,23 @@ class DeletedCollectionTest {
             assertThrows(ClosedException.class, () -> map.get(scope, "A1"));
             assertThrows(ClosedException.class, () -> scope.update(tx -> map.remove(tx, "A1")));
             assertEquals(new Crate(1), byRef.get(scope, "A1"));
+        }
+    }
+
+    @Immutable
+    record Parcel(long weight) {}
+
+    @Test
+    void aSearchOfADeletedMapSaysSoEvenIfItsIndexWasNeverBuilt(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Parcel.class);
+        Index<Parcel, Long> byWeight =
+                Index.of("weight", Long.class, Parcel::weight).withoutBuilding();
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var map = HeapMap.open(schema, "unbuilt", String.class, Parcel.class, byWeight)) {
+            assertThrows(DeclarationException.class, () -> map.find(scope, byWeight, 1L));
+            scope.raw().removeRoot("unbuilt");
+            assertThrows(ClosedException.class, () -> map.find(scope, byWeight, 1L));
+            assertThrows(ClosedException.class, () -> scope.update(tx -> map.find(tx, byWeight, 1L)));
         }
     }
 

@@ -277,6 +277,16 @@ class OlderWritersTest {
     }
 
     @Test
+    void aTransactionMayRemoveOneElementAndThenAddAnother() {
+        Handle<New.Trip> trip = now.allocate(New.Trip.class, trip(1));
+        old.update(tx -> {
+            tx.set(trip.as(Old.Trip.class), Old.Trip.STOPS, List.of(new Old.Stop("Oslo")));
+            tx.set(trip.as(Old.Trip.class), Old.Trip.STOPS, List.of(new Old.Stop("Oslo"), new Old.Stop("Kiel")));
+        });
+        assertEquals(List.of(oslo, new New.Stop("Kiel", null)), now.get(trip).stops());
+    }
+
+    @Test
     void aSetWhoseElementsLookAlikeToTheWriterIsNotShrunk() {
         Set<New.Stop> twins = Set.of(hull, new New.Stop("Hull", oslo.permit()));
         Handle<New.Trip> trip = now.allocate(New.Trip.class, new New.Trip(hull, List.of(), Map.of(), twins, 0, 1));

@@ -8,6 +8,7 @@ import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.workload.WorkloadMix;
 import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.storage.StorageSettings;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,15 @@ record SeedPlan(
                 false);
         if (random.chance(30)) return plan.withTightDisks();
         return random.chance(15) ? plan.withRelinking(random) : plan;
+    }
+
+    /** Collections need more room than the games do, and more round trips for each call. In a few runs they fill the heap all the same. */
+    SeedPlan forCollections(SeededRandom random) {
+        Tuning roomy =
+                tuning.withMemory(random.chance(12) ? 48 << 10 : 1 << 28).withDisk(StorageSettings.SMALL.diskBytes());
+        long quickerNs = random.chance(85) ? Math.min(latencyNs, MS) : latencyNs;
+        return new SeedPlan(
+                nodes, quickerNs, stormNs, stormWhileForming, faults, roomy, WorkloadMix.NO_GAMES, groupings, false);
     }
 
     private SeedPlan withRelinking(SeededRandom random) {

@@ -14,12 +14,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Runs many seeds, each in one thread, and says what failed and what was exercised. */
 public final class SeedRunner {
     /** One seed in so many is run twice, to catch anything that does not come from the seed. */
     private static final int REPEAT_EVERY = 32;
+
+    /** Where both subjects are wanted, one seed in so many goes on to a run of collections. It shares no factor with the last. */
+    private static final int COLLECTIONS_EVERY = 5;
 
     private static final int SEEDS_SHOWN = 8;
     private static final int ACCOUNT_LINES = 60;
@@ -55,6 +59,17 @@ public final class SeedRunner {
             "watches: saw a change",
             "watches: woken for nothing");
 
+    private static final List<String> RARE_IN_COLLECTIONS = List.of(
+            "collections: ClosedException",
+            "collections: ExpiredException",
+            "collections: HeapFullException",
+            "collections: bodies that threw",
+            "collections: indexes dropped",
+            "collections: maps deleted",
+            "collections: searches of an index",
+            "collections: unknown outcomes");
+
+    private final Set<Subject> subjects;
     private final Set<FaultKind> faults;
     private final PrintStream out;
     private final Map<String, TreeSet<Long>> failures = new TreeMap<>();
@@ -64,9 +79,12 @@ public final class SeedRunner {
     private long events;
     private long virtualNs;
 
-    public SeedRunner(Set<FaultKind> faults, PrintStream out) {
+    public SeedRunner(Set<Subject> subjects, Set<FaultKind> faults, PrintStream out) {
+        this.subjects = subjects;
         this.faults = faults;
         this.out = out;
+        if (subjects.contains(Subject.COLLECTIONS)) for (String event : RARE_IN_COLLECTIONS) counts.put(event, 0L);
+        if (!subjects.contains(Subject.OBJECTS)) return;
         for (FaultKind fault : faults) if (fault.isStrike()) counts.put("fault: " + fault.word(), 0L);
         for (CommitStep step : CommitStep.values()) counts.put("ambush: " + step, 0L);
         for (String event : RARE_EVENTS) counts.put(event, 0L);
@@ -100,10 +118,18 @@ public final class SeedRunner {
         return Thread.ofPlatform().stackSize(STACK_BYTES).start(task);
     }
 
+    private SeedResult run(long seed, Detail detail, Consumer<String> account) {
+        if (subjects.size() == 1)
+            return Simulation.run(seed, subjects.iterator().next(), faults, detail, account);
+        SeedResult first = Simulation.run(seed, Subject.OBJECTS, faults, detail, account);
+        if (first.violation() != null || seed % COLLECTIONS_EVERY != 0) return first;
+        return first.followedBy(Simulation.run(seed, Subject.COLLECTIONS, faults, detail, account));
+    }
+
     private SeedResult runChecked(long seed) {
-        SeedResult result = Simulation.run(seed, faults, Detail.NONE, _ -> {});
+        SeedResult result = run(seed, Detail.NONE, _ -> {});
         if (result.violation() != null || seed % REPEAT_EVERY != 0) return result;
-        long again = Simulation.run(seed, faults, Detail.NONE, _ -> {}).hash();
+        long again = run(seed, Detail.NONE, _ -> {}).hash();
         if (again == result.hash()) return result;
         var violation = new InvariantViolation("the same seed ran differently", "", result.virtualNs(), null);
         return new SeedResult(seed, violation, again, result.events(), result.virtualNs(), result.counts());
@@ -147,8 +173,8 @@ public final class SeedRunner {
         ArrayDeque<String> last = new ArrayDeque<>();
         List<String> earlier = new ArrayList<>();
         SeedResult result = detail != Detail.NONE
-                ? Simulation.run(seed, faults, detail, out::println)
-                : Simulation.run(seed, faults, Detail.EVENTS, line -> {
+                ? run(seed, detail, out::println)
+                : run(seed, Detail.EVENTS, line -> {
                     last.add(line);
                     if (last.size() <= ACCOUNT_LINES) return;
                     String dropped = last.remove();
@@ -164,7 +190,11 @@ public final class SeedRunner {
         last.forEach(out::println);
         if (violation.cause() != null) violation.cause().printStackTrace(out);
         out.printf("seed %d fails at %.3f ms: %s%n", seed, violation.atNs() / 1e6, violation.kind());
-        out.printf("To see all of it: ./driftwood simulate --seed %d%s --trace [--frames]%n", seed, faultsOption());
+        String only =
+                subjects.size() == 1 ? " --only " + subjects.iterator().next().word() : "";
+        out.printf(
+                "To see all of it: ./driftwood simulate --seed %d%s%s --trace [--frames]%n",
+                seed, only, faultsOption());
         return false;
     }
 

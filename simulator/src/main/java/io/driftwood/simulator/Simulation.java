@@ -10,6 +10,7 @@ import io.driftwood.simulator.check.ReclamationCheck;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.collections.CollectionsWorkload;
 import io.driftwood.simulator.faults.FaultInjector;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
@@ -27,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
 public final class Simulation {
@@ -41,6 +43,7 @@ public final class Simulation {
     private final ShadowShards shadows;
     private final Cluster cluster;
     private final Workload workload;
+    private final @Nullable CollectionsWorkload collections;
     private final Oracle oracle;
     private final FaultInjector injector;
 
@@ -53,14 +56,16 @@ public final class Simulation {
         FRAMES
     }
 
-    private Simulation(World world, SeededRandom random, Set<FaultKind> faults, Detail detail) {
+    private Simulation(World world, SeededRandom random, Subject subject, Set<FaultKind> faults, Detail detail) {
         this.world = world;
-        plan = SeedPlan.draw(random.split(), faults);
+        SeedPlan drawn = SeedPlan.draw(random.split(), faults);
+        plan = subject == Subject.COLLECTIONS ? drawn.forCollections(random.split()) : drawn;
         net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(plan.latencyNs()));
         net.groupings(plan.groupings());
         shadows = new ShadowShards(world, plan.tuning().collector());
         cluster = new Cluster(world, net, random.split(), plan.tuning(), shadows, plan.nodes());
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
+        collections = subject == Subject.COLLECTIONS ? new CollectionsWorkload(world, random.split(), workload) : null;
         oracle = new Oracle(world, shadows, workload);
         injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
         oracle.tapSweeps(this::sweeping);
@@ -72,14 +77,17 @@ public final class Simulation {
      * @param faults the kinds that the seed may draw from
      * @param account takes each line of what happens
      */
-    public static SeedResult run(long seed, Set<FaultKind> faults, Detail detail, Consumer<String> account) {
+    public static SeedResult run(
+            long seed, Subject subject, Set<FaultKind> faults, Detail detail, Consumer<String> account) {
         World world = new World(detail == Detail.NONE ? null : account);
-        Simulation simulation = new Simulation(world, new SeededRandom(seed), faults, detail);
+        Simulation simulation = new Simulation(world, new SeededRandom(seed), subject, faults, detail);
         try {
-            simulation.run();
+            if (simulation.collections == null) simulation.run();
+            else simulation.run(simulation.collections);
         } catch (RuntimeException | AssertionError crash) {
             world.crashed(crash);
         } finally {
+            if (simulation.collections != null) simulation.collections.close();
             simulation.cluster.close();
             simulation.shadows.close();
         }
@@ -113,6 +121,26 @@ public final class Simulation {
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
         await("placement never comes to rest", cluster::isAtRest);
+    }
+
+    /** It leaves out the scenes that judge garbage under load, since the books cannot say which handles a collection holds. */
+    private void run(CollectionsWorkload programs) {
+        if (world.logging()) world.log(plan + "\n" + programs);
+        storm();
+        heal();
+        playADiskScene();
+        if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
+        if (world.violation() != null) return;
+        world.log("THE LOAD STOPS");
+        programs.stop();
+        await("a call never ends", () -> evictTheDead() && programs.isIdle());
+        await("a lock or a delivery is left", () -> evictTheDead() && shadows.haveNoTransactions());
+        if (world.violation() == null) programs.audit();
+        await("the audit makes no progress", programs::isAudited);
+        if (world.violation() == null) programs.checkHistory();
+        if (world.violation() == null) programs.closeCollections();
+        await("garbage stays", () -> evictTheDead() && programs.isGarbageGone(oracle, shadows));
+        if (world.violation() == null) programs.checkNothingElseIsKept(shadows);
     }
 
     private void storm() {

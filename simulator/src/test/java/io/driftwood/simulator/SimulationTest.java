@@ -29,7 +29,7 @@ class SimulationTest {
     @Test
     void aShareOfTheSeedsPassesAndMeetsEveryRareEvent() throws InterruptedException {
         int threads = Runtime.getRuntime().availableProcessors();
-        SeedRunner swarm = new SeedRunner(ALL, out);
+        SeedRunner swarm = new SeedRunner(Set.of(Subject.OBJECTS), ALL, out);
         assertTrue(swarm.explore(1, 1000, threads, 1), this::printed);
         assertEquals(List.of(), swarm.unexercised());
     }
@@ -41,7 +41,7 @@ class SimulationTest {
     }
 
     private static long hash(long seed, Detail detail) {
-        return Simulation.run(seed, ALL, detail, _ -> {}).hash();
+        return Simulation.run(seed, Subject.OBJECTS, ALL, detail, _ -> {}).hash();
     }
 
     @Test

@@ -332,11 +332,12 @@ public final class HeapList<T> implements AutoCloseable {
         if (context instanceof TypedTransaction tx)
             return tx.raw().exclusively(() -> append(tx, withRoom(tx, end(tx)), element));
         TypedScope scope = (TypedScope) context;
-        for (long deadlineNs = System.nanoTime() + scope.raw().deadline().toNanos(); ; ) {
+        while (true) {
             try {
                 return append(scope, withRoom(scope, end(scope)), element);
             } catch (ConflictException lostTheRace) {
-                if (System.nanoTime() - deadlineNs >= 0) throw Parts.lostRace();
+                // The scope is for this one call, so its deadline is the time that is left.
+                if (scope.raw().deadline().toMillis() == 0) throw Parts.lostRace();
             }
         }
     }

@@ -383,16 +383,26 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
         Opened<V> parts = opened.get(context);
-        Indexes<V> indexes = parts.indexes;
         Scan.Bounds bounds = range.encode(index.codec);
-        Scan scan = scan(indexes.ready(context, index), context, bounds, valuePath);
+        Scan scan = scan(ready(context, parts, index), context, bounds, valuePath);
         // Another program may have built it again, which this one finds out only by meeting the old one.
-        if (scan.beginsAtDroppedLeaf()) scan = scan(indexes.ready(context, index), context, bounds, valuePath);
+        if (scan.beginsAtDroppedLeaf()) scan = scan(ready(context, parts, index), context, bounds, valuePath);
         BTree searched = scan.tree;
         return scan.stream(item -> Damage.isSuspect(parts.tree, item), (item, isSuspect) -> {
             if (isSuspect) Damage.ruleOutInIndex(parts.tree, searched, item);
             return entry(item, Index.inMapAt(item.key()));
         });
+    }
+
+    private Merger ready(Context context, Opened<V> parts, Index<V, ?> index) {
+        try {
+            return parts.indexes.ready(context, index);
+        } catch (DeclarationException notThere) {
+            // B9. That may be true only of a map that has been deleted.
+            return opened.name.read(context, () -> {
+                throw notThere;
+            });
+        }
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */

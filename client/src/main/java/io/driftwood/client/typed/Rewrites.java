@@ -35,10 +35,11 @@ final class Rewrites implements Deferred {
 
     private record Target(Ref object, Slot slot) {}
 
-    /** @param stored null if it has nothing to keep */
-    private record Waiting(
-            CompletableFuture<@Nullable Object> stored,
-            @Nullable Object written) {}
+    /**
+     * @param stored null if it has nothing to keep
+     * @param written each in turn, since to remove one element and then add another is not to change one
+     */
+    private record Waiting(CompletableFuture<@Nullable Object> stored, List<@Nullable Object> written) {}
 
     /** @param layouts gives an object's, or null if this program has none for its type */
     Rewrites(Transaction tx, Function<View, @Nullable RecordLayout> layouts) {
@@ -52,13 +53,14 @@ final class Rewrites implements Deferred {
         Object written = slot.flatten(value);
         Waiting earlier = object.isPending() ? null : waiting.get(new Target(object, slot));
         CompletableFuture<@Nullable Object> stored = earlier != null ? earlier.stored : storedIn(object, field);
-        if (stored.isDone() && !stored.isCompletedExceptionally()) {
+        if (earlier == null && stored.isDone() && !stored.isCompletedExceptionally()) {
             slot.storePlain(slot.merge(stored.join(), written), new Writes(tx, object));
-            if (earlier != null) waiting.remove(new Target(object, slot));
-        } else {
-            slot.storePlain(written, new Writes(tx, object));
-            waiting.put(new Target(tx.keep(object), slot), new Waiting(stored, written));
+            return;
         }
+        slot.storePlain(written, new Writes(tx, object));
+        waiting.computeIfAbsent(new Target(tx.keep(object), slot), target -> new Waiting(stored, new ArrayList<>()))
+                .written
+                .add(written);
     }
 
     private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {
@@ -87,13 +89,14 @@ final class Rewrites implements Deferred {
     }
 
     private CompletableFuture<?> mergeSoon(Target target) {
-        Waiting first = waiting.get(target);
-        if (first == null) return completedFuture(target);
-        return first.stored.thenAccept(stored -> {
+        Waiting writes = waiting.get(target);
+        if (writes == null) return completedFuture(target);
+        return writes.stored.thenAccept(stored -> {
             synchronized (tx) {
-                Waiting latest = waiting.get(target);
-                if (latest != null && stored != null)
-                    target.slot.storePlain(target.slot.merge(stored, latest.written), new Writes(tx, target.object));
+                if (waiting.get(target) != writes) return;
+                Object merged = stored;
+                for (Object written : writes.written) merged = target.slot.merge(merged, written);
+                if (stored != null) target.slot.storePlain(merged, new Writes(tx, target.object));
                 // Only now, so that a refusal which the body catches is met again at its end.
                 waiting.remove(target);
             }

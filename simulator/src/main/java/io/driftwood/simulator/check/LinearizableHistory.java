@@ -2,10 +2,14 @@ package io.driftwood.simulator.check;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What programs asked of some state, and what they were told. The search for an order that explains it, and agrees with
@@ -16,6 +20,9 @@ import java.util.stream.Collectors;
 public abstract class LinearizableHistory<S> {
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** A search that has met so many dead ends has failed. Those that succeed meet some thousands at most. */
+    private static final int MAX_DEAD_ENDS = 1_000_000;
+
     private final S initial;
 
     /** In the order of their beginnings. */
@@ -24,14 +31,24 @@ public abstract class LinearizableHistory<S> {
     private final Set<Position<S>> deadEnds = new HashSet<>();
     private long clock;
     private int deepest;
+    private @Nullable Position<S> furthest;
 
     private record Position<S>(BitSet done, S state) {}
 
     /** One atomic call. If it is neither answered nor refused it may take effect at any later time, or never. */
     public abstract class Step {
-        private final long began = ++clock;
+        private final long began;
         private long ended = NEVER;
         private boolean refused;
+
+        Step() {
+            began = ++clock;
+        }
+
+        /** A part of another call, with an instant of its own. */
+        Step(Step whole) {
+            began = whole.began;
+        }
 
         /** Whether it could have run in this state, going by what it is known to have seen. */
         abstract boolean fits(S state);
@@ -40,6 +57,15 @@ public abstract class LinearizableHistory<S> {
 
         /** Whether it is known to change nothing. */
         abstract boolean onlyLooks();
+
+        /** For a call with no answer that fits: whether running it now, and not later, could make any difference to the other. */
+        boolean mayHaveToPrecede(Step other, S state) {
+            return true;
+        }
+
+        String describe(S state) {
+            return toString();
+        }
 
         final void end() {
             ended = ++clock;
@@ -74,6 +100,7 @@ public abstract class LinearizableHistory<S> {
     /** Where the calls are transactions, this is strict serializability. */
     public final boolean isLinearizable() {
         deadEnds.clear();
+        calls.sort(Comparator.comparingLong(call -> call.began));
         BitSet done = new BitSet();
         for (int i = 0; i < calls.size(); i++) {
             Step call = calls.get(i);
@@ -89,17 +116,35 @@ public abstract class LinearizableHistory<S> {
         for (; limit < calls.size() && calls.get(limit).began < firstEnd; limit = done.nextClearBit(limit + 1))
             firstEnd = Math.min(firstEnd, calls.get(limit).ended);
         if (firstEnd == NEVER) return true;
-        if (!deadEnds.add(new Position<>((BitSet) done.clone(), state))) return false;
+        Position<S> position = new Position<>((BitSet) done.clone(), state);
+        if (deadEnds.size() == MAX_DEAD_ENDS || !deadEnds.add(position)) return false;
         deepest = Math.max(deepest, limit);
+        if (furthest == null || done.cardinality() > furthest.done.cardinality()) furthest = position;
+
         // A call that fits and changes nothing can only help by going now, so there is no choice to explore.
+        BitSet looked = (BitSet) done.clone();
         for (int i = done.nextClearBit(0); i < limit; i = done.nextClearBit(i + 1)) {
             Step call = calls.get(i);
-            if (call.onlyLooks() && call.fits(state)) return explainsAfter(i, done, state);
+            if (call.onlyLooks() && call.fits(state)) looked.set(i);
         }
+        if (!looked.equals(done)) return explains(looked, state);
+
         // The latest first: those that were never answered are the oldest, and the least likely.
         for (int i = done.previousClearBit(limit - 1); i >= 0; i = done.previousClearBit(i - 1)) {
-            if (calls.get(i).fits(state) && explainsAfter(i, done, state)) return true;
+            Step call = calls.get(i);
+            if (!call.onlyLooks()
+                    && call.fits(state)
+                    && mayBeNeeded(i, done, limit, state)
+                    && explainsAfter(i, done, state)) return true;
         }
+        return false;
+    }
+
+    private boolean mayBeNeeded(int next, BitSet done, int limit, S state) {
+        Step call = calls.get(next);
+        if (call.isAnswered()) return true;
+        for (int i = done.nextClearBit(0); i < limit; i = done.nextClearBit(i + 1))
+            if (i != next && call.mayHaveToPrecede(calls.get(i), state)) return true;
         return false;
     }
 
@@ -108,6 +153,16 @@ public abstract class LinearizableHistory<S> {
         boolean explained = explains(done, calls.get(next).after(state));
         done.clear(next);
         return explained;
+    }
+
+    /** The first few calls that were left at the furthest point that any order reached. */
+    public final String whatIsLeft() {
+        Position<S> at = Objects.requireNonNull(furthest);
+        return (deadEnds.size() == MAX_DEAD_ENDS ? "the search gave up" : "")
+                + IntStream.iterate(at.done.nextClearBit(0), i -> i < calls.size(), i -> at.done.nextClearBit(i + 1))
+                        .limit(12)
+                        .mapToObj(i -> "\n    " + calls.get(i).describe(at.state))
+                        .collect(Collectors.joining());
     }
 
     /** The calls around the furthest point that any order reached. */

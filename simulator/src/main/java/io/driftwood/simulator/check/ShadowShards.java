@@ -170,8 +170,13 @@ public final class ShadowShards implements AutoCloseable {
     }
 
     private long locate(long ref) {
-        boolean hasMoved = ObjectLayout.type(Bytes.i64(imageAt(ref), 0)) == ObjectLayout.FORWARDER;
+        boolean hasMoved = typeAt(ref) == ObjectLayout.FORWARDER;
         return hasMoved ? locate(edges(ref)[0]) : ref;
+    }
+
+    /** Of what is in that very slot, which may be a forwarder. */
+    public int typeAt(long ref) {
+        return ObjectLayout.type(Bytes.i64(imageAt(ref), 0));
     }
 
     private byte[] image(long ref) {

@@ -18,6 +18,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.simulator.world.BlockingCallers;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
@@ -50,6 +51,7 @@ public final class SimulatedProgram {
     private final World world;
     private final SimulatedHost host;
     private final SimulatedProcess process;
+    private final BlockingCallers callers;
     private final boolean patient;
     private @Nullable Driftwood heap;
     private boolean ended;
@@ -70,7 +72,8 @@ public final class SimulatedProgram {
         this.random = random;
         this.patient = patient;
         this.process = host.start(random);
-        var embedded = Driftwood.embed(options, process, process, process::wake);
+        this.callers = new BlockingCallers(world, process);
+        var embedded = Driftwood.embed(options, process, process, process::wake, callers::block);
         process.begin(embedded.actor(), () -> {});
         when(
                 embedded.connected(),
@@ -268,7 +271,7 @@ public final class SimulatedProgram {
     }
 
     /** Some shard that this program has heard of, or anywhere. */
-    Place somewhere() {
+    public Place somewhere() {
         return placeOn(someShard());
     }
 
@@ -282,7 +285,7 @@ public final class SimulatedProgram {
     }
 
     /** Moves an object {@link #somewhere}, and checks what the call says of that. */
-    CompletableFuture<Void> migrate(Scope scope, Ref object) {
+    public CompletableFuture<Void> migrate(Scope scope, Ref object) {
         int shard = someShard();
         CompletableFuture<Void> move = scope.async().migrate(object, placeOn(shard));
         if (shard != 0) context.moves.follow(object.id(), shard, move, () -> ended || hasExpired());
@@ -313,7 +316,12 @@ public final class SimulatedProgram {
         });
     }
 
-    private Driftwood heap() {
+    /** Its threads, of which it has none unless a workload starts some. */
+    public BlockingCallers callers() {
+        return callers;
+    }
+
+    public Driftwood heap() {
         return Objects.requireNonNull(heap);
     }
 

@@ -1,0 +1,44 @@
+package io.driftwood.simulator.collections;
+
+import static io.driftwood.simulator.world.World.MS;
+
+import io.driftwood.simulator.world.SeededRandom;
+import java.util.List;
+
+/**
+ * How the programs of one run behave.
+ *
+ * @param threads in each program
+ * @param thinkNs the longest rest between a thread's turns
+ * @param stutterPercent how many of the programs stand still for a moment, again and again
+ * @param games the weights of each map, the list and the vessel
+ * @param plays the weights of the calls on a map
+ */
+record CollectionsPlan(
+        int programs,
+        int threads,
+        long thinkNs,
+        long deadlineMs,
+        int transactionPercent,
+        int olderPercent,
+        int stutterPercent,
+        List<MapPlan> maps,
+        int pageSize,
+        List<Integer> games,
+        List<Integer> plays) {
+
+    static CollectionsPlan draw(SeededRandom random) {
+        return new CollectionsPlan(
+                random.oneOf(1, 2, 2, 3),
+                random.oneOf(1, 2, 2, 3),
+                random.oneOf(10, 40, 120) * MS,
+                random.oneOf(300, 1000, 3000),
+                random.oneOf(0, 15, 15, 50),
+                random.oneOf(0, 40, 40),
+                random.oneOf(0, 0, 50),
+                List.of(MapPlan.draw("first", random), MapPlan.draw("second", random)),
+                random.oneOf(1, 2, 8),
+                List.of(10, random.oneOf(0, 0, 3, 10), random.oneOf(0, 1, 6), random.oneOf(0, 1, 4)),
+                MapGame.Play.drawWeights(random));
+    }
+}

@@ -1,0 +1,152 @@
+package io.driftwood.simulator.collections;
+
+import io.driftwood.client.collections.HeapEntry;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Field;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.simulator.collections.Versions.Form;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The calls on single keys of a map, each with what it means in the model. */
+final class MapCalls<V extends Record> {
+    private static final int PERMIT_PERCENT = 25;
+
+    private final Turn turn;
+    private final OpenMap<V> open;
+    private final HeapMap<Long, V> map;
+    private final Form<V> form;
+
+    MapCalls(Turn turn, OpenMap<V> open) {
+        this.turn = turn;
+        this.open = open;
+        map = open.map();
+        form = open.form();
+    }
+
+    void get(long key) {
+        turn.saw(open.spot(key), form, map.get(turn.context, key));
+    }
+
+    void containsKey(long key) {
+        sawPresence(open.spot(key), map.containsKey(turn.context, key));
+    }
+
+    private void sawPresence(Spot spot, boolean isThere) {
+        turn.expect(spot + (isThere ? " is there" : " is absent"), cells -> spot.isEmpty(cells) != isThere);
+    }
+
+    void put(long key) {
+        Spot spot = open.spot(key);
+        V value = turn.newValue(form, PERMIT_PERCENT);
+        turn.intend(spot + " := " + value, cells -> spot.replace(cells, form, value));
+        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.put(turn.context, key, value)));
+    }
+
+    /** The object may be on any shard, so that reading it takes a second request. */
+    void putHandle(long key) {
+        Spot spot = open.spot(key);
+        V value = turn.newValue(form, PERMIT_PERCENT);
+        Handle<V> object = turn.make(form.type(), value);
+        turn.intend(spot + " -> " + value, cells -> spot.relink(cells, form, value));
+        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.put(turn.context, key, object)));
+    }
+
+    void remove(long key) {
+        Spot spot = open.spot(key);
+        turn.intend("remove " + spot, cells -> spot.replace(cells, form, null));
+        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.remove(turn.context, key)));
+    }
+
+    void putIfAbsent(long key) {
+        Spot spot = open.spot(key);
+        V value = turn.newValue(form, PERMIT_PERCENT);
+        int mark = turn.call.mark();
+        sawPresence(spot, false);
+        turn.intend(spot + " := " + value, cells -> spot.replace(cells, form, value));
+        if (turn.<@Nullable Handle<V>>ask(() -> map.putIfAbsent(turn.context, key, value)) == null) return;
+        turn.call.rewind(mark);
+        sawPresence(spot, true);
+    }
+
+    /** The model has no objects, so it knows the one that is expected by its stamp. That takes one which never changes. */
+    void compareAndSet(long key) {
+        Spot spot = open.spot(key);
+        Handle<V> expected = form.stampField() == null ? map.handle(turn.context, key) : null;
+        long stamp = expected == null ? 0 : form.stamp().apply(turn.get(expected));
+        V value = turn.random.chance(25) ? null : turn.newValue(form, 0);
+        Handle<V> object = value == null ? null : turn.make(form.type(), value);
+        int mark = turn.call.mark();
+        turn.expect(spot + " is " + stamp, cells -> spot.stamp(cells) == stamp);
+        turn.intend(spot + " -> " + value, cells -> spot.relink(cells, form, value));
+        if (turn.ask(() -> map.compareAndSet(turn.context, key, expected, object))) return;
+        turn.call.rewind(mark);
+        turn.expect(spot + " is not " + stamp, cells -> spot.stamp(cells) != stamp);
+    }
+
+    void update(long key) {
+        Spot spot = open.spot(key);
+        V value = turn.random.chance(15) ? null : turn.newValue(form, PERMIT_PERCENT);
+        V result = turn.<@Nullable V>ask(
+                () -> map.update(turn.context, key, old -> turn.replacing(spot, form, old, value)));
+        turn.require(Objects.equals(result, value), "update gives what its function gave");
+    }
+
+    void set(long key) {
+        Field<V, Long> field = form.stampField();
+        if (field == null) {
+            update(key);
+            return;
+        }
+        Spot spot = open.spot(key);
+        long stamp = turn.books.newStamp();
+        int mark = turn.call.mark();
+        sawPresence(spot, true);
+        turn.intend("stamp " + spot + " " + stamp, cells -> spot.setStamp(cells, stamp));
+        if (turn.ask(() -> map.set(turn.context, key, field, stamp))) return;
+        turn.call.rewind(mark);
+        sawPresence(spot, false);
+    }
+
+    /** X8: it may change the value on its way, which no reader of the first key may see. Only for a transaction. */
+    void move(long key, long to) {
+        Spot from = open.spot(key);
+        Spot spot = open.spot(to);
+        Handle<V> moved = map.remove(turn.context, key);
+        sawPresence(from, moved != null);
+        if (moved == null) return;
+        map.put(turn.context, to, moved);
+        turn.intend(from + " goes to " + spot, cells -> from.moveTo(cells, spot));
+        Field<V, Long> field = form.stampField();
+        if (field == null) return;
+        long stamp = turn.books.newStamp();
+        turn.tx().set(moved, field, stamp);
+        turn.intend("stamp " + spot + " " + stamp, cells -> spot.setStamp(cells, stamp));
+    }
+
+    void migrate(long key) {
+        Handle<V> value = map.handle(turn.context, key);
+        if (value != null) turn.migrate(value.ref());
+    }
+
+    /** Only for a transaction, as the next is. */
+    void fill(long from, long to) {
+        for (long key = from; key < to; key++) {
+            Spot spot = open.spot(key);
+            V value = turn.newValue(form, 0);
+            sawPresence(spot, map.put(turn.context, key, value) != null);
+            turn.intend(spot + " := " + value, cells -> spot.replace(cells, form, value));
+            turn.call.settle();
+        }
+    }
+
+    void clear(List<HeapEntry<Long, V>> entries) {
+        for (HeapEntry<Long, V> entry : entries) {
+            Spot spot = open.spot(entry.key());
+            sawPresence(spot, map.remove(turn.context, entry.key()) != null);
+            turn.intend("remove " + spot, cells -> spot.replace(cells, form, null));
+            turn.call.settle();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.driftwood.simulator.collections;
+
+import io.driftwood.client.collections.HeapEntry;
+import io.driftwood.client.collections.HeapSortedMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.DeclarationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** The calls that go through many keys of a map. Each is a reading of every key that it could have met, whether it did or not. */
+record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
+    /** Every entry. */
+    List<HeapEntry<Long, V>> all() {
+        List<HeapEntry<Long, V>> met = new ArrayList<>();
+        if (!turn.isTransaction() && turn.random.chance(50)) {
+            // Its handles last only for the visit, and so a permit cannot be looked at afterwards.
+            open.map().forEach(met::add);
+            record(met, 0, open.plan().keys(), _ -> true);
+            return List.of();
+        }
+        open.map().stream(turn.context).forEach(met::add);
+        if (open.plan().isSorted()) requireOrder(met, false);
+        return checked(record(met, 0, open.plan().keys(), _ -> true));
+    }
+
+    /** From the first key, up to but not including the second, in a sorted map. It may go either way, and stop early. */
+    List<HeapEntry<Long, V>> range(long from, long to, int most) {
+        boolean descends = turn.random.chance(40);
+        Range<Long> range = turn.random.chance(50)
+                ? Range.atLeast(from).andBelow(to)
+                : Range.above(from - 1).andAtMost(to - 1);
+        List<HeapEntry<Long, V>> met = ((HeapSortedMap<Long, V>) open.map())
+                .stream(turn.context, descends ? range.descending() : range)
+                        .limit(most)
+                        .toList();
+        requireOrder(met, descends);
+        if (met.size() < most) return checked(record(met, from, to, _ -> true));
+        long last = met.getLast().key();
+        return checked(record(met, descends ? last : from, descends ? to : last + 1, _ -> true));
+    }
+
+    void byPort(long port) {
+        search(open.byPort(), port, stamp -> MapPlan.portOf(stamp) == port);
+    }
+
+    void byDay(long day) {
+        search(open.byDay(), day, stamp -> open.plan().daysOf(stamp).contains(day));
+    }
+
+    /** Programs build and drop indexes all the time. If one answers at all, it must be right. */
+    private void search(Index<V, Long> index, long key, LongPredicate matches) {
+        try {
+            record(
+                    open.map().find(turn.context, index, key).toList(),
+                    0,
+                    open.plan().keys(),
+                    matches);
+            turn.books.world.count("collections: searches of an index");
+        } catch (DeclarationException notThere) {
+            boolean mayBeMissing = turn.audits
+                    ? turn.books.isHeapFull
+                    : index == open.byDay() || open.plan().startsBare();
+            if (!mayBeMissing || !String.valueOf(notThere.getMessage()).contains("dropped")) throw notThere;
+        }
+    }
+
+    void size() {
+        long size = open.map().size(turn.context);
+        List<Spot> spots =
+                LongStream.range(0, open.plan().keys()).mapToObj(open::spot).toList();
+        turn.expect(
+                open.plan().name() + " has " + size + " keys",
+                cells -> spots.stream().filter(spot -> !spot.isEmpty(cells)).count() == size);
+    }
+
+    private void requireOrder(List<HeapEntry<Long, V>> met, boolean descends) {
+        for (int i = 1; i < met.size(); i++)
+            turn.require(met.get(i - 1).key() > met.get(i).key() == descends, "a scan is in order");
+    }
+
+    private List<HeapEntry<Long, V>> checked(List<HeapEntry<Long, V>> met) {
+        for (HeapEntry<Long, V> entry : met) {
+            turn.checkSeal(open.form(), entry.value());
+            turn.found(entry.handle());
+        }
+        return met;
+    }
+
+    /** @param wanted says by its stamp whether a value should be met */
+    private List<HeapEntry<Long, V>> record(List<HeapEntry<Long, V>> met, long from, long to, LongPredicate wanted) {
+        Map<Long, V> byKey = new TreeMap<>();
+        for (HeapEntry<Long, V> entry : met) {
+            turn.require(byKey.put(entry.key(), entry.value()) == null, "a scan meets key " + entry.key() + " once");
+            boolean isWanted = wanted.test(open.form().stamp().apply(entry.value()));
+            turn.require(isWanted && entry.key() >= from && entry.key() < to, "a scan asked for key " + entry.key());
+        }
+        for (long key = from; key < to; key++) {
+            Spot spot = open.spot(key);
+            V value = byKey.get(key);
+            if (value != null) turn.scanned(spot + " is met as " + value, spot.holds(open.form(), value));
+            else turn.scanned(spot + " is not met", cells -> spot.isEmpty(cells) || !wanted.test(spot.stamp(cells)));
+        }
+        turn.books.world.count("collections: scans");
+        return met;
+    }
+}

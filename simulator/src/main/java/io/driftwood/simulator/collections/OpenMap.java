@@ -1,0 +1,57 @@
+package io.driftwood.simulator.collections;
+
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.HeapSortedMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.simulator.collections.Versions.Form;
+import java.util.List;
+
+/**
+ * A map as one program has opened it, and its cells in the model.
+ *
+ * @param deletedCell is 1 once its root has been removed. Its keys' cells come next
+ */
+record OpenMap<V extends Record>(
+        MapPlan plan,
+        Form<V> form,
+        HeapMap<Long, V> map,
+        Index<V, Long> byPort,
+        Index<V, Long> byDay,
+        int deletedCell) {
+
+    /** Opens it by name, and so makes it if there is none. It keeps both indexes up, and builds so many of them. */
+    static <V extends Record> OpenMap<V> open(Turn turn, MapPlan plan, Form<V> form, int builds) {
+        Index<V, Long> byPort =
+                Index.of("port", Long.class, it -> MapPlan.portOf(form.stamp().apply(it)));
+        Index<V, Long> byDay =
+                Index.ofEach("day", Long.class, it -> plan.daysOf(form.stamp().apply(it)));
+        List<Index<V, ?>> all =
+                List.of(builds > 0 ? byPort : byPort.withoutBuilding(), builds > 1 ? byDay : byDay.withoutBuilding());
+        Index<V, ?>[] indexes =
+                (Index<V, ?>[]) all.subList(0, plan.days() == 0 ? 0 : 2).toArray(Index<?, ?>[]::new);
+        Schema schema = turn.schema;
+        HeapMap<Long, V> map = plan.isSorted()
+                ? HeapSortedMap.open(schema, plan.name(), Long.class, form.type(), indexes)
+                : HeapMap.open(schema, plan.name(), Long.class, form.type(), indexes);
+        int cells = turn.books.cellsOf(map.ref().id(), 1 + Spot.CELLS * plan.keys());
+        OpenMap<V> named = new OpenMap<>(plan, form, map, byPort, byDay, cells);
+        if (plan.isByName()) return named;
+        try (map) {
+            return named.byRef(schema, indexes);
+        }
+    }
+
+    /** The same map, opened again, so that its calls go on even if its root is removed. */
+    @SafeVarargs
+    final OpenMap<V> byRef(Schema schema, Index<V, ?>... indexes) {
+        HeapMap<Long, V> again = plan.isSorted()
+                ? HeapSortedMap.open(schema, map.ref(), Long.class, form.type(), indexes)
+                : HeapMap.open(schema, map.ref(), Long.class, form.type(), indexes);
+        return new OpenMap<>(plan, form, again, byPort, byDay, deletedCell);
+    }
+
+    Spot spot(long key) {
+        return new Spot(plan.name() + "[" + key + "]", deletedCell + 1 + Spot.CELLS * (int) key);
+    }
+}
