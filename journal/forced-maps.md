@@ -1,5 +1,7 @@
 # A map that is forced, and what it may lack
 
+*This design has been replaced by [salvage](salvage.md).*
+
 **Decision.** A forced map begins on a survivor's disk, once all the survivors have agreed to it. It says which shards it may lack. Those are
 never deleted, and are listed again when they turn up. Unless the directory can be shown to have lost nothing, cycles wait for an operator.
 

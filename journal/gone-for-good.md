@@ -1,5 +1,7 @@
 # A node that is gone for good
 
+*The command stays, but its proof has moved into the members, and it no longer accepts a loss: see [salvage](salvage.md).*
+
 **Decision.** The operator names the node, not the groups: `recover --gone NODE`. The cluster works out what each group needs, afresh for
 each request, and says that nothing can be lost only when at most one of the disks that could hold a committed entry is missing.
 

@@ -203,7 +203,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [tester-tools-14](tester-tools-14.md) | status said that a recovery under disk version 4 had left out entries, which it could not know | fixed |
 | [tester-tools-15](tester-tools-15.md) | two directories used up every program id between them | fixed |
 | [tester-ops5-1](tester-ops5-1.md) | a loss under disk version 4 did not count after the upgrade, so a lost field was read as another | fixed |
-| [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | **open** |
+| [tester-tools-16](tester-tools-16.md) | a shard that was forced twice into the same epoch gave one reference to two objects | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |
@@ -249,7 +249,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [closed-while-reading](closed-while-reading.md) | a message whose receive was still reading it at an exit was lost, though its shard was in reach | fixed |
 | [cut-off-exit](cut-off-exit.md) | a program that exited while it was cut off took with it a message that it had not yet put back | fixed |
-| [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | **open** |
+| [forced-twice-types](forced-twice-types.md) | if the roots' shard is forced twice into the same epoch, two types can get one number | fixed |
 | [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
 | [old-program](old-program.md) | an older program's write erased the fields that a newer one had added | fixed |
 | [search-of-a-deleted-map](search-of-a-deleted-map.md) | a search of a deleted map could blame its index, and not say that the map was gone | fixed |
@@ -293,7 +293,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |
 | [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |
-| [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |
+| [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | contained; the rest is an assumption |
+| [second-order-on-empty-nodes](second-order-on-empty-nodes.md) | a second forced recovery went on from a log of two epochs back | fixed |
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
 | [resealed-copy](resealed-copy.md) | a node that was started on an incomplete copy sealed it as complete | fixed |
@@ -314,6 +315,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [p
 | [undone-map](undone-map.md) | a program whose map was of an undone time was refused for ever | fixed |
 | [unexplained-waits](unexplained-waits.md) | with no fault, a call now and then waits over 5 ms | **not fixed, and has no test** |
 | [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
-| [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
+| [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | an assumption |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

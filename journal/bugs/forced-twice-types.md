@@ -1,6 +1,7 @@
 # forced-twice-types: if the roots' shard is forced twice into the same epoch, two types can get one number
 
-**Status.** Open, but only while no node that answers has an object of the lost type.
+**Status.** Fixed, by removing its cause. No shard is forced on within a cluster any more. Two sites that each accept a loss [make two clusters](../salvage.md),
+with different ids and secrets, and nothing of one can reach the other (`SalvageTest`). What follows describes the design before that.
 
 **Found by** review of the fix for [tester-tools-16](tester-tools-16.md), and then on real processes. A tester found what the first fix left.
 

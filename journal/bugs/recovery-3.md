@@ -1,6 +1,8 @@
 # recovery-3: a shard that is forced on without members that are only cut off has two pasts, of which one is served
 
-**Status.** Open, and can't be fixed.
+**Status.** Contained. No command forces a shard on any more. To accept a loss [makes a new cluster](../salvage.md), so the two pasts never meet, and the
+other side stops and keeps its data once it hears of that (`SalvageTest.theOtherPastServesOnlyUntilItHearsOfTheSalvageAndIsThenSetAsideAndRefilled`). That the other side
+serves while the cut lasts is one of [the assumptions](../../docs/guarantees.md#the-faults-that-are-allowed). What follows describes the design before that.
 
 **Found by** review.
 

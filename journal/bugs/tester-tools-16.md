@@ -1,6 +1,7 @@
 # tester-tools-16: a shard that was forced twice into the same epoch gave one reference to two objects
 
-**Status.** Open, but only as a chance of about 1 in 500,000 each time that it is so forced.
+**Status.** Fixed, by removing its cause. No shard is forced on within a cluster any more. Two sites that each accept a loss [make two clusters](../salvage.md),
+with different ids and secrets, and nothing of one can reach the other (`SalvageTest`). What follows describes the design before that.
 
 **Found by** a tester, on real processes.
 

@@ -1,7 +1,7 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** Open. Gaps 1, 3, 4 and 6 below can't be closed without breaking another promise, nor can 2 while the directory is down. That was checked independently.
-Gap 2 [has been closed](hasty-recovery.md) for a shard while the directory is up. Closing gap 5 was tried, and broke other promises.
+**Status.** No cluster can tell, so it is now one of [the assumptions](../../docs/guarantees.md#the-faults-that-are-allowed). The detection below stays, with its tests.
+The tests of gaps 1 to 5, which were expected to fail, have been deleted. Gap 6 closed when forced recoveries went ([salvage](../salvage.md)), and its test passes.
 
 **Found by** review.
 

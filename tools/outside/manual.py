@@ -44,37 +44,15 @@ def loses_nothing(rig, gone):
 
 
 def recover_without(rig, gone, wait):
-    """Takes ids or addresses, and accepts any loss that it names. Whether it has finished."""
-    names = "--gone=" + ",".join(map(str, gone))
-    losses = re.search(r"--force --accept-loss ([\d,]+)", rig.command("recover", names).stdout)
-    if losses: rig.accepted_loss = True
-    return rig.command("recover", names, "--force", f"--wait={wait}", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
+    """Takes ids or addresses. Returns the command's result, which names a salvage if it can't prove that nothing is lost."""
+    return rig.command("recover", "--gone=" + ",".join(map(str, gone)), "--force", f"--wait={wait}")
 
 
-def force_directory(rig):
-    """Whether it was done. It may be refused."""
-    return rig.command("recover", "0", "--force").returncode == 0
-
-
-def force_shard(rig, shard):
-    return rig.command("recover", shard, "--force").returncode == 0
-
-
-def is_too_soon(rig, shard):
-    """It only asks what would be done."""
-    return "had time to report" in rig.command("recover", shard).stdout
-
-
-def give_up(rig, shard):
-    """The writes that a forced recovery has left out."""
-    rig.command("recover", f"--give-up={shard}", "--force")
-
-
-def say_all_started(rig):
-    """After a forced directory, once the status lists every node. It may be told to try again."""
-    for _ in range(10):
-        if rig.command("recover", "--all-started", "--force").returncode == 0: return
-        time.sleep(1)
+def salvage(rig, name, absent, wait="60s"):
+    """Takes addresses, and accepts any loss that the command names. Whether it has finished."""
+    words = ["salvage", f"--cluster={name}", f"--wait={wait}"] + [f"--without={address}" for address in absent]
+    losses = re.search(r"--accept-loss ([\d,]+)", rig.command(*words).stdout)
+    return rig.command(*words, "--force", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
 
 
 def groups_that_ask(status):
@@ -87,4 +65,3 @@ def vouch_for(rig, groups):
     """Every node has been started, and no second disk is lost. The manual says that this loses nothing."""
     for group in [0] if 0 in groups else groups:
         rig.command("recover", group, "--force")
-    if 0 in groups: say_all_started(rig)

@@ -1,5 +1,5 @@
 """What the faults are made of."""
-import contextlib, os, random, shutil, time
+import contextlib, os, random, shutil, threading, time
 import manual, power
 from rig import Box, Stuck, now, sh
 
@@ -163,6 +163,19 @@ class Nemesis:
         else:
             self.rig.start(dead)
             self._retire(spare)
+
+    def _salvage(self, absent, meanwhile=lambda: None):
+        """The programs are of the old cluster, so they are killed, and the monitor with them. The caller starts them again."""
+        self.rig.kill(*self.programs)
+        self.rig.monitor.kill()
+        self.rig.monitor.wait()
+        self.notes["salvaged"], self.rig.salvages = True, self.rig.salvages + 1
+        name, addresses = f"{self.rig.name}-{self.rig.salvages}", [node.address for node in absent]
+        first = threading.Thread(target=manual.salvage, args=(self.rig, name, addresses, "15s"))
+        first.start()
+        meanwhile()
+        first.join()
+        if not any(manual.salvage(self.rig, name, addresses) for _ in range(3)): raise Stuck("salvage has not finished in three more tries")
 
     def _retire(self, *nodes):
         for node in nodes:

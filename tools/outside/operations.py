@@ -1,5 +1,5 @@
-"""Faults in which an operator takes part: growth, new seeds, restores and forced recoveries. The steps themselves are in manual.py."""
-import signal, threading, time
+"""Faults in which an operator takes part: growth, new seeds, restores, recoveries and salvages. The steps themselves are in manual.py."""
+import glob, signal, threading, time
 import manual
 from nemesis import Nemesis
 from rig import Stuck, sh
@@ -89,25 +89,23 @@ class Operations(Nemesis):
         if not advised(self.rig.status()): self.notes["unadvised"] = self.rig.status()["problems"]
         self._command("recover", f"--gone={number}", "--force", "--wait=2m")
 
-    def cut_link_after_a_recovery(self):
-        """A shard is forced on from its leader, which has every write. The other two return, and one can't reach the new leader."""
-        shard, (_, *away) = self._shard()
+    def latecomers_after_a_salvage(self):
+        """Two of a shard's nodes are killed, seconds apart, so that the third has every write. They return after a salvage, and one can't reach that third."""
+        _, (last, *away) = self._shard()
+        self.notes["also"] = "D10"
         for node in away:
             self.rig.kill(node)
-            time.sleep(3)
-        self.notes.update(also="D10", accepted_loss=True, forced=manual.force_shard(self.rig, shard))
-        leader = lambda: next(s["leader"] for s in self.rig.status()["shards"] if s["id"] == shard)
-        if self.notes["forced"]:
-            self._await(leader, 60, "a shard has no leader a minute after it was forced")
-            self._cut_link(away[0], self.rig.node(self.rig.status(), leader()))
+            time.sleep(4)
+        self._salvage(away)
+        self._cut_link(away[0], last)
         self.rig.start(*away)
-        self.rig.hurry(True)
         time.sleep(15)
-        # Its other shards may be waiting for both ends of the link.
-        if all(s["leader"] for s in self.rig.status()["shards"]):
-            with self._expect("completing", "B4 G4"):
-                time.sleep(15)
         self._mend()
+        self.rig.start_programs()
+        for node in away:
+            aside = glob.glob(f"{node.data}/set-aside-*")
+            if not aside: raise Stuck(f"node {node.number} has not kept its data from before the salvage")
+            sh("rm", "-r", *aside)
 
     def gone_during_refill(self):
         """C lacks writes, A's disk is lost, and B dies while it refills them. B is destroyed only if `recover` says that nothing can be lost."""
@@ -127,25 +125,35 @@ class Operations(Nemesis):
         self._destroy_if_nothing_is_lost(b, new)
 
     def restart_during_recovery(self):
-        """As gone_for_good, but the power fails while the group is being forced on."""
+        """As gone_for_good, but the power fails while the group is being taken on."""
         gone, other = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
         self._remove_node(gone)
         self.rig.kill(other)
         self.rig.start(other)
         self._cut_a_recovery_short([gone])
 
-    def restart_during_recovery_of_two(self):
-        """Two of a shard's nodes are destroyed, one after the other. So each group's last member has all that was confirmed, and nothing may be lost, whatever `recover` fears."""
+    def power_cut_during_a_salvage(self):
+        """Two of a shard's nodes are destroyed, one after the other. So each group's last member has all that was confirmed, and nothing may be lost, whatever `salvage` fears."""
         gone = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
         for node in gone:
             self._remove_node(node)
             time.sleep(4)
-        self._cut_a_recovery_short(gone)
+
+        def cut():
+            # The preview and the command each wait about 4 s for the nodes that are gone.
+            self._hold(8, 13)
+            self._cut_power()
+            self._restart(self.nodes)
+
+        self._salvage(gone, cut)
+        self.notes["also"] = "D10"
+        for _ in gone:
+            self._add_node()
+        self.rig.start_programs()
 
     def _cut_a_recovery_short(self, gone):
-        """To repeat the command must be enough, and force no group twice. A group that asks for more gets it, so that the run can go on."""
-        epochs = lambda s: {group["id"]: group["epoch"] for group in s["shards"]}
-        before, new = epochs(self.rig.whole), [self._add_node() for _ in gone]
+        """To repeat the command must be enough, unless the power cut has torn a last write. A group that asks for more gets it, so that the run can go on."""
+        new = [self._add_node() for _ in gone]
         time.sleep(6)
         # An address names nobody once its node is forgotten. An id still does.
         ids = [n["id"] for n in self.rig.whole["nodes"] if n["address"] in [node.address for node in gone]]
@@ -153,7 +161,7 @@ class Operations(Nemesis):
         command.start()
         for node in new:
             node.disk(self.dice.choice("vvs"))
-        self._await(lambda: any(epoch > before.get(shard, 0) for shard, epoch in epochs(self.rig.status()).items()), 15)
+        self._await(lambda: all(group["leader"] for group in self.rig.status()["shards"]), 15)
         self._hold(0, 0.5)
         dead = self.dice.choice([new, self.nodes])
         self._cut_power(dead)
@@ -161,19 +169,18 @@ class Operations(Nemesis):
         self._restart(dead)
         command.join()
         for _ in range(4):
-            if manual.recover_without(self.rig, ids, "40s"): break
+            done = manual.recover_without(self.rig, ids, "40s")
+            if done.returncode == 0: return
+            if "can't be read" in done.stdout:
+                self._salvage(gone)
+                return self.rig.start_programs()
             asking = manual.groups_that_ask(self.rig.status())
             if asking: self.notes["asked_again"] = asking
             manual.vouch_for(self.rig, asking)
-        else:
-            raise Stuck("recover --gone has not finished in four more tries")
-        if any("--all-started" in problem for problem in self.rig.status()["problems"]): manual.say_all_started(self.rig)
-        self.rig.await_whole()
-        twice = [shard for shard, epoch in epochs(self.rig.whole).items() if epoch > before.get(shard, 0) + 1]
-        if twice: self.notes["forced_again"] = twice
+        raise Stuck("recover --gone has not finished in four more tries")
 
-    def forced_directory(self):
-        """Most of the directory's nodes are down, and it is forced on from the rest. Then they return."""
+    def directory_without_a_majority(self):
+        """Most of the directory's nodes are down, and `recover` must refuse to do without them. Then they return."""
         whole, self.notes["also"] = self.rig.whole, "D10"
         directory = self._members(whole, whole["directory"])
         down = self.dice.sample(directory, len(directory) // 2 + 1)
@@ -181,34 +188,30 @@ class Operations(Nemesis):
             self.rig.kill(*down)
             with self._expect("serving", "D9", shards=self._well_without(whole, down)):
                 time.sleep(5)
-            self._force_directory(down)
+            self._try_to_recover(down)
             self.rig.await_whole()
 
-    def forced_directory_that_missed_growth(self):
-        """Two nodes are away while three join. The power fails, those two are up first, and the directory is forced on from what they know."""
+    def directory_that_missed_growth(self):
+        """Two nodes are away while three join. The power fails, those two are up first, and `recover` must not go on from what they know."""
         directory = self._members(self.rig.whole, self.rig.whole["directory"])
         away = self.dice.sample(directory, len(directory) // 2)
         away += self.dice.sample([node for node in self.nodes if node not in directory], 2 - len(away))
+        known = [node for node in self.nodes if node not in away]
         self.rig.kill(*away)
         new = [self._add_node() for _ in range(3)]
         time.sleep(15)
-        rest = [node for node in self.nodes if node not in away]
-        self._cut_power(rest)
+        self._cut_power(known + new)
         self.notes["also"] = "D10"
         self.rig.start(*away)
         time.sleep(7)
-        self._force_directory(rest)
+        self._try_to_recover(known)
+        self._restart(new)
         self._retire(*new)
 
-    def _force_directory(self, down):
-        self.notes["forced"] = manual.force_directory(self.rig)
-        if self.notes["forced"] and manual.is_too_soon(self.rig, self.dice.choice(self.rig.whole["shards"])["id"]): self.notes["too_soon"] = True
+    def _try_to_recover(self, down):
+        if manual.recover_without(self.rig, [node.address for node in down], "15s").returncode == 0: self.notes["went_on"] = True
         self._hold(2, 4)
         self._restart(down)
-        up = lambda s: s and len(s["nodes"]) == len(self.nodes) and all(n["silent"] < 900 for n in s["nodes"])
-        time.sleep(3)
-        self._await(lambda: up(self.rig.status()), 120, "the status does not list every node after 120 s")
-        manual.say_all_started(self.rig)
 
     def seeds_lose_their_disks(self):
         """Three nodes on one host become the seeds. The power fails, that host loses its disk, and it is up first. They must found no new cluster."""

@@ -24,20 +24,17 @@ class Snapshots(Nemesis):
         self.rig.start(*self.nodes)
         time.sleep(15)
 
-    def forced_apart(self):
-        """Two of a shard's nodes and a program are cut off, and the rest are forced on without them. After the cut, their writes are given up."""
-        whole, (shard, nodes) = self.rig.whole, self._shard()
+    def salvaged_apart(self):
+        """Two of a shard's nodes and a program are cut off, and the rest are salvaged without them. After the cut, their data is set aside."""
+        _, nodes = self._shard()
         self._cut(nodes[:2] + [self.programs[1]])
         for node in nodes[:2]:
             node.drop(*[f"ip saddr {ip}" for ip in ["10.77.0.254"] + [box.ip for box in self.nodes + self.programs if box not in nodes[:2] + [self.programs[1]]]])
         time.sleep(6)
-        parted = [s["id"] for s in whole["shards"] if set(nodes[:2]) <= set(self._members(whole, s))]
-        self.notes.update(accepted_loss=True, forced=[manual.force_shard(self.rig, shard) for shard in parted])
+        self._salvage(nodes[:2])
         time.sleep(5)
         self._mend()
-        time.sleep(10)
-        for shard in parted:
-            manual.give_up(self.rig, shard)
+        self.rig.start_programs()
 
     def _go_back(self, nodes):
         """It leaves the nodes stopped, on disks that are some seconds old."""

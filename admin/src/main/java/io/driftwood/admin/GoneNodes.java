@@ -34,15 +34,12 @@ public final class GoneNodes {
 
     private final Operator operator;
     private final String names;
-    private final Set<Integer> acceptedLosses;
     private final PrintStream out;
     private final Set<Step> shown = new HashSet<>();
 
-    /** @param acceptedLosses the groups that may be forced on even if that can lose confirmed writes */
-    public GoneNodes(Operator operator, List<String> names, Set<Integer> acceptedLosses, PrintStream out) {
+    public GoneNodes(Operator operator, List<String> names, PrintStream out) {
         this.operator = operator;
         this.names = String.join(",", names);
-        this.acceptedLosses = acceptedLosses;
         this.out = out;
     }
 
@@ -50,15 +47,15 @@ public final class GoneNodes {
     public void preview() throws InterruptedException {
         RemovalPlan plan = showPlan();
         if (plan.nodes().isEmpty() && plan.steps().isEmpty()) return;
-        out.println("Nothing has been done yet. To do it: " + command(plan));
+        refuseIfItNeedsSalvage(plan, "nothing has been done");
+        out.println("Nothing has been done yet. To do it: " + command());
     }
 
     /** Says what it will do, does it, and forgets the nodes once no group counts on them. */
     public void remove(Duration patience) throws InterruptedException {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         RemovalPlan plan = showPlan();
-        if (plan.steps().stream().anyMatch(this::isUnacceptedLoss))
-            throw new CommandException("nothing has been done. If you accept that loss: " + command(plan));
+        refuseIfItNeedsSalvage(plan, "nothing has been done");
         // An address no longer names a node once that is forgotten.
         String ids = plan.nodes().isEmpty() ? names : ids(plan);
         long unblockedNs = System.nanoTime();
@@ -66,13 +63,15 @@ public final class GoneNodes {
             String obstacle;
             try {
                 plan = advance(ids);
-                obstacle = plan.steps().stream().allMatch(this::isGivenUp) ? forget(plan) : obstacle(plan);
+                obstacle = plan.steps().isEmpty() ? forget(plan) : obstacle(plan);
             } catch (RefusedException noAnswer) {
                 obstacle = ""; // The directory is electing a leader.
             }
             if (obstacle.isEmpty()) unblockedNs = System.nanoTime();
-            else if (System.nanoTime() - unblockedNs > SETTLING.toNanos())
-                throw new CommandException("it can go no further. " + obstacle + "\nThen run: " + command(plan));
+            else if (System.nanoTime() - unblockedNs > SETTLING.toNanos()) {
+                refuseIfItNeedsSalvage(plan, "it can go no further");
+                throw new CommandException("it can go no further. " + obstacle + "\nThen run: " + command());
+            }
             if (System.nanoTime() - deadlineNs > 0)
                 throw new CommandException("it has not finished after " + Units.time(patience.toMillis())
                         + ". Run it again to go on.\n"
@@ -98,11 +97,10 @@ public final class GoneNodes {
     }
 
     private String verdict(RemovalPlan plan) {
-        if (plan.steps().stream().anyMatch(GoneNodes::isLoss)) return "CONFIRMED WRITES MAY BE LOST, as it says above.";
+        if (plan.needsSalvage()) return "This command loses nothing, so it can't take the cluster on.";
         if (has(plan, Action.UNDECIDED) || has(plan, Action.BLOCKED))
-            return "What may be lost is not yet known for every group. None that may lose a confirmed write is forced"
-                    + " unless --accept-loss names it.";
-        if (has(plan, Action.FORCE))
+            return "Not every group has yet proved that it has all its writes. None goes on until it has.";
+        if (has(plan, Action.EXCUSE) || has(plan, Action.NEW_EPOCH))
             return "Nothing confirmed can be lost, provided that no node that is left was started on an old copy of"
                     + " its disk.";
         return plan.nodes().isEmpty() ? "The cluster does not list " + names + "." : "Nothing confirmed can be lost.";
@@ -122,35 +120,32 @@ public final class GoneNodes {
     private RemovalPlan advance(String ids) {
         RemovalPlan plan = ask(ids, "force");
         show(plan);
-        for (Step step : plan.steps()) {
-            if (step.action() != Action.FORCE_WITH_LOSS || isUnacceptedLoss(step)) continue;
-            ask(ids, "force " + step.group());
-            // The shards wait for its leader.
-            if (step.group() == Refs.DIRECTORY) break;
-        }
+
         return plan;
     }
 
     /** Why nothing more can happen without the operator, or empty. */
     private String obstacle(RemovalPlan plan) {
         List<Step> stopped = plan.steps().stream()
-                .filter(step ->
-                        step.action() == Action.BLOCKED || step.action() == Action.NEEDS_NODE || isUnacceptedLoss(step))
+                .filter(step -> step.action() == Action.BLOCKED
+                        || step.action() == Action.NEEDS_NODE
+                        || step.action() == Action.SALVAGE)
                 .toList();
         boolean noDirectory =
                 stopped.stream().anyMatch(step -> step.group() == Refs.DIRECTORY && step.action() != Action.NEEDS_NODE);
-        return noDirectory || plan.steps().stream().allMatch(step -> stopped.contains(step) || isGivenUp(step))
+        return noDirectory
+                        || plan.needsSalvage()
+                        || stopped.size() == plan.steps().size()
                 ? stopped.stream().map(Step::text).collect(Collectors.joining("\n"))
                 : "";
     }
 
     /** Returns the cluster's objection, or empty. */
     private String forget(RemovalPlan plan) {
-        String accepted = has(plan, Action.GIVE_UP) ? " force" : "";
         try {
             for (NodeEntry node : plan.nodes())
-                out.println(
-                        new String(operator.ask(AdminCommand.FORGET, node.id() + accepted), StandardCharsets.UTF_8));
+                out.println(new String(
+                        operator.ask(AdminCommand.FORGET, String.valueOf(node.id())), StandardCharsets.UTF_8));
             return "";
         } catch (BadArgumentException refusal) {
             return String.valueOf(refusal.getMessage());
@@ -170,19 +165,6 @@ public final class GoneNodes {
         }
     }
 
-    private boolean isUnacceptedLoss(Step step) {
-        return isLoss(step) && !acceptedLosses.contains(step.group());
-    }
-
-    private static boolean isLoss(Step step) {
-        return step.action() == Action.FORCE_WITH_LOSS || step.action() == Action.GIVE_UP;
-    }
-
-    /** Such a step stays in the plan until the node is forgotten. */
-    private boolean isGivenUp(Step step) {
-        return step.action() == Action.GIVE_UP && acceptedLosses.contains(step.group());
-    }
-
     private static boolean has(RemovalPlan plan, Action action) {
         return plan.steps().stream().anyMatch(step -> step.action() == action);
     }
@@ -191,12 +173,13 @@ public final class GoneNodes {
         return plan.nodes().stream().map(node -> String.valueOf(node.id())).collect(Collectors.joining(","));
     }
 
-    private String command(RemovalPlan plan) {
-        String losing = plan.steps().stream()
-                .filter(GoneNodes::isLoss)
-                .map(step -> String.valueOf(step.group()))
-                .distinct()
-                .collect(Collectors.joining(","));
-        return "driftwood recover --gone " + names + " --force" + (losing.isEmpty() ? "" : " --accept-loss " + losing);
+    private String command() {
+        return "driftwood recover --gone " + names + " --force";
+    }
+
+    private void refuseIfItNeedsSalvage(RemovalPlan plan, String state) {
+        if (plan.needsSalvage())
+            throw new CommandException(
+                    state + ". To see what would be lost: driftwood salvage --cluster NEW-NAME --without " + names);
     }
 }

@@ -49,6 +49,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
+            SalvageCommand.class,
             RestoreCommand.class,
             ConvertCommand.class,
             SimulateCommand.class,

@@ -14,9 +14,7 @@ import io.driftwood.wire.Refs;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +178,9 @@ final class OperatorCommands {
         }
     }
 
-    @Command(name = "recover", description = "Takes the cluster on without nodes that are gone for good.")
+    @Command(
+            name = "recover",
+            description = "Takes the cluster on without nodes that are gone for good, if that loses nothing.")
     static final class Recover extends Asking {
         @Option(
                 names = "--gone",
@@ -189,30 +189,8 @@ final class OperatorCommands {
                 description = "The ids or addresses of nodes that can never come back.")
         private List<String> gone = new ArrayList<>();
 
-        @Option(
-                names = "--all-started",
-                description =
-                        "After the directory has lost entries: says that every node which still has its data is running, so that cycles may run again.")
-        private boolean allStarted;
-
-        @Option(
-                names = "--give-up",
-                paramLabel = "SHARD",
-                description =
-                        "DELETES the writes to that shard which a forced recovery left out, and which nodes have kept.")
-        private @Nullable Integer givenUp;
-
-        @Option(
-                names = "--force",
-                description = "Does it. Without this, it only says what it would do, and what might be lost.")
+        @Option(names = "--force", description = "Does it. Without this, it only says what it would do.")
         private boolean force;
-
-        @Option(
-                names = "--accept-loss",
-                paramLabel = "SHARD",
-                split = ",",
-                description = "With --gone: forces these groups on even if confirmed writes may be lost.")
-        private Set<Integer> acceptedLosses = new HashSet<>();
 
         @Option(names = "--wait", paramLabel = "TIME", description = "With --gone: the longest to wait. Default: 1h.")
         private Duration patience = Duration.ofHours(1);
@@ -220,7 +198,8 @@ final class OperatorCommands {
         @Parameters(
                 arity = "0..1",
                 paramLabel = "SHARD",
-                description = "In place of --gone: one shard that has lost most of its disks, or 0 for the directory.")
+                description =
+                        "In place of --gone: one shard that waits because of a lost disk, or 0 for the directory.")
         private @Nullable Integer shard;
 
         Recover() {
@@ -229,23 +208,13 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) throws InterruptedException {
-            if (givenUp != null) {
-                if (allStarted || !gone.isEmpty() || shard != null)
-                    throw new CommandException("give --give-up by itself");
-                print(operator, "give-up " + (force ? "force " : "show ") + givenUp);
-                return;
-            }
-            if (allStarted) {
-                if (!gone.isEmpty() || shard != null) throw new CommandException("give --all-started by itself");
-                print(operator, "all-started" + (force ? " force" : ""));
-                return;
-            }
+
             if (gone.isEmpty() == (shard == null)) throw new CommandException("give either --gone NODE or a shard");
             if (shard != null) {
                 recoverGroup(operator, shard);
                 return;
             }
-            var nodes = new GoneNodes(operator, gone, acceptedLosses, System.out);
+            var nodes = new GoneNodes(operator, gone, System.out);
             if (force) nodes.remove(patience);
             else nodes.preview();
         }

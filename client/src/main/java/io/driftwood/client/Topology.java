@@ -27,10 +27,9 @@ final class Topology {
         this.map = map;
         cluster = map.cluster();
         rootShard = map.rootShard();
-        ClusterMap.ShardEntry roots = map.shard(rootShard);
-        rootEpoch = roots == null ? 0 : roots.epoch();
-        hasHadLoss = map.lost().lastEvicted() != 0;
-        awaitsNodes = map.lost().awaited();
+        rootEpoch = map.ancestry().typesEra();
+        hasHadLoss = map.ancestry().era() != 0;
+        awaitsNodes = false;
         nodeOfShard = new int
                 [1
                         + map.shards().stream()

@@ -120,18 +120,6 @@ class RootReportTest {
     }
 
     @Test
-    void aPoolFromBeforeAForcedRecoveryIsNotUsed() {
-        var unused = createAwayFromHome(scope, 1);
-        answerRefill(0);
-        answerCommit();
-        stage.openShards(3, 1);
-        var made = createAwayFromHome(scope, 1);
-        answerRefill(100);
-        answerCommit();
-        assertEquals(id(2, 100), result(made).get(0).id());
-    }
-
-    @Test
     void aPoolThatWasGivenUpTooSoonIsKeptForLongerNextTime() {
         for (int round = 0; round < 4; round++) {
             try (Scope brief = stage.heap.scope()) {

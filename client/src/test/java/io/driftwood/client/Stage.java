@@ -100,22 +100,16 @@ final class Stage implements Loop {
         heap = result(embedded.connected());
     }
 
-    /** Those beyond the third are led by the nodes in turn, and answer no pings. */
     void openShards(int count) {
-        openShards(count, 0);
-    }
-
-    /** @param epoch how many forced recoveries each has had */
-    void openShards(int count, int epoch) {
         List<ClusterMap.NodeEntry> entries = new ArrayList<>();
         List<ClusterMap.ShardEntry> shards = new ArrayList<>();
         for (int n = 1; n <= 3; n++) entries.add(new ClusterMap.NodeEntry(n, "n:" + n, "host" + n));
         for (int n = 1; n <= count; n++) {
             int[] members = {(n - 1) % 3 + 1, n % 3 + 1, (n + 1) % 3 + 1};
-            shards.add(new ClusterMap.ShardEntry(n, members, true, 1 << 20, epoch, new long[0]));
+            shards.add(new ClusterMap.ShardEntry(n, members, true, 1 << 20));
         }
         Writer map = frame(MessageType.MAP, 0);
-        new ClusterMap(99, count + epoch, entries, new int[] {1, 2, 3}, shards, 1).write(map);
+        new ClusterMap(99, count, entries, new int[] {1, 2, 3}, shards, 1).write(map);
         deliver(1, map);
     }
 

@@ -7,7 +7,6 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
-import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.shard.ShardObserver;
@@ -106,7 +105,7 @@ final class VirtualCluster implements AutoCloseable {
                     tuning.collector(),
                     tuning.replication(),
                     new StorageSettings(256 << 10, 2, 4 << 20, 16 << 10));
-            var usage = HostProcess.unmeasured(new MemoryBudget());
+            var usage = HostProcess.NONE;
             node = new ServerNode(settings, process, process, mount(process), usage, ShardObserver.NONE);
             process.begin(node, () -> {});
             node.start();

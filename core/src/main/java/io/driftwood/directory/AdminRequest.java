@@ -22,13 +22,15 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         long id = request.id();
         AdminCommand command = AdminCommand.of(request.command());
         String text = new String(request.arguments(), StandardCharsets.UTF_8).strip();
-        // Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long.
+        // Thousands of questions may wait at the coordinator, so only a search or a step of a salvage, which are never
+        // queued, may be long.
         Limit limit = command == AdminCommand.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
         String error;
         if (command == null) error = "This node does not know that command.";
         else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
             error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
-        else if (text.length() > limit.max()) error = limit.exceededBy(text.length()) + ".";
+        else if (command != AdminCommand.SALVAGE && text.length() > limit.max())
+            error = limit.exceededBy(text.length()) + ".";
         else
             return new AdminRequest(
                     from,
@@ -64,16 +66,6 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
     /** Whether a {@link AdminCommand#RECOVER} names nodes that are gone, rather than a group. */
     public boolean namesGoneNodes() {
         return argument(0).equals("gone");
-    }
-
-    /** Whether a {@link AdminCommand#RECOVER} says that every node which still has its data has been started. */
-    public boolean saysAllStarted() {
-        return argument(0).equals("all-started");
-    }
-
-    /** Whether a {@link AdminCommand#RECOVER} gives up the writes that a forced recovery left out. */
-    public boolean givesUpLeftOut() {
-        return argument(0).equals("give-up");
     }
 
     public void answer(Consumer<Writer> bytes) {

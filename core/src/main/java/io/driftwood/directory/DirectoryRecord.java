@@ -10,7 +10,7 @@ import io.driftwood.wire.Writer;
 public sealed interface DirectoryRecord {
     void write(Writer out);
 
-    /** The first map of a cluster, or the map that the nodes have after the directory has lost entries. */
+    /** The first map of a cluster. */
     record AdoptCluster(ClusterIdentity identity) implements DirectoryRecord {
         @Override
         public void write(Writer out) {

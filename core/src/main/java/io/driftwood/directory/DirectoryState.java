@@ -1,6 +1,5 @@
 package io.driftwood.directory;
 
-import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.FoundingProgress;
@@ -8,18 +7,9 @@ import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.List;
-import java.util.random.RandomGenerator;
 
 /** The directory's replicated state, and what each {@link DirectoryRecord} does to it. */
 public final class DirectoryState {
-    /** Each epoch has its own range of program ids and cycle numbers, for when nothing is left of the one before. */
-    private static final int PROGRAM_EPOCH_SHIFT = 27;
-
-    private static final int CYCLE_EPOCH_SHIFT = 40;
-
-    /** More cycles than lost entries can have begun. */
-    private static final int LOST_CYCLES = 1 << 20;
 
     public final ProgramTable programs = new ProgramTable();
     private ClusterIdentity identity = ClusterIdentity.NONE;
@@ -29,15 +19,6 @@ public final class DirectoryState {
 
     /** Not replicated: it is only asked about departures within one term (Q4). */
     public boolean departuresKeptBoundary;
-
-    /** Where an epoch's program ids begin. It is random, since survivors that missed a forced recovery use its epoch again. */
-    public static int drawProgramOffset(int epoch, RandomGenerator random) {
-        return (epoch << PROGRAM_EPOCH_SHIFT) + random.nextInt(1 << (PROGRAM_EPOCH_SHIFT - 1));
-    }
-
-    public static int epochOfProgram(int program) {
-        return program >> PROGRAM_EPOCH_SHIFT;
-    }
 
     public ClusterIdentity identity() {
         return identity;
@@ -61,11 +42,10 @@ public final class DirectoryState {
 
     public void apply(DirectoryRecord record) {
         switch (record) {
-            case DirectoryRecord.AdoptCluster(ClusterIdentity next) -> adopt(next);
+            case DirectoryRecord.AdoptCluster(ClusterIdentity next) -> identity = next;
             case DirectoryRecord.SetMap(ClusterMap map) -> {
                 Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
                 identity = new ClusterIdentity(identity.secret(), map);
-                evictAsMapSays();
             }
             case DirectoryRecord.AddProgram(long nonce, String name, int token, LeaseRange lease) ->
                 programs.join(nonce, name, token, lease);
@@ -92,24 +72,6 @@ public final class DirectoryState {
     private void expire(int program, long namedBoundary) {
         if (programs.expire(program) && !boundary.lacksProgram(program))
             departuresKeptBoundary &= !boundary.isNone() && namedBoundary == boundary.id();
-    }
-
-    /** H5 */
-    private void evictAsMapSays() {
-        programs.skipTo(map().lost().lastEvicted());
-        for (var program : List.copyOf(programs.all())) if (map().lost().evicts(program.id())) expire(program.id(), 0);
-    }
-
-    private void adopt(ClusterIdentity next) {
-        identity = next;
-        evictAsMapSays();
-        if (next.map().version() == 1) return;
-        // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a
-        // cycle that began in one: so neither kind of number may be given out again. Such programs count as expired.
-        long epoch = next.map().directoryGroup().epoch();
-        programs.skipTo(ExpiredPrograms.pastLostIds(Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT)));
-        cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_CYCLES);
-        boundary = OutageBoundary.NONE;
     }
 
     public void write(Writer out) {

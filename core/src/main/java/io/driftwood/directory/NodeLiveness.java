@@ -268,11 +268,6 @@ public final class NodeLiveness implements NodeObservations {
         return voting == voters.size() && voting >= DirectorySettings.REPLICATION_FACTOR;
     }
 
-    /** Whether no group needs the node, and it keeps no copy that a forced recovery left out. */
-    public boolean holdsNothing(int node, ClusterMap map) {
-        return !isNeeded(node, map) && map.lost().leftOut().stream().noneMatch(copy -> copy.node() == node);
-    }
-
     /** Whether the map puts a member on the node, or some group has not yet got by without the one that it had there. */
     public boolean isNeeded(int node, ClusterMap map) {
         return isNeeded(node, map.directoryGroup()) || map.shards().stream().anyMatch(shard -> isNeeded(node, shard));

@@ -1,7 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.DiskStats;
@@ -33,19 +33,20 @@ public record NodeReport(
     /** @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0 */
     public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes) {
         void write(Writer out) {
-            out.i32(node).u16(status.group()).code(status.role()).i64(status.term());
-            out.u8(status.epoch()).i32(status.leader());
+            out.i32(node)
+                    .u16(status.group())
+                    .code(status.role())
+                    .i64(status.incarnation())
+                    .i64(status.term());
+            out.i32(status.epoch()).i32(status.leader());
             writeNodes(status.members(), out);
             writeNodes(status.voters(), out);
             out.i64(status.lastIndex()).i64(status.appliedIndex());
             out.bool(status.whole()).bool(status.endInDoubt());
             out.bool(status.caughtUp()).bool(status.settled());
             writeNodes(status.waitingFor(), out);
-            writeNodes(status.witnesses(), out);
-            out.string(status.problem()).string(status.loss());
-            out.bool(status.committed().index() > 0);
-            if (status.committed().index() > 0) status.committed().write(out);
-            out.u8(status.yieldsTo());
+            status.outlook().write(out);
+            out.string(status.problem());
             stats.write(out);
             out.i64(limitBytes);
         }
@@ -60,7 +61,8 @@ public record NodeReport(
                     in.u16(),
                     MemberStatus.Role.read(in),
                     in.i64(),
-                    in.u8(),
+                    in.i64(),
+                    in.i32(),
                     in.i32(),
                     in.list(Reader::i32),
                     in.list(Reader::i32),
@@ -71,11 +73,8 @@ public record NodeReport(
                     in.bool(),
                     in.bool(),
                     in.list(Reader::i32),
-                    in.list(Reader::i32),
-                    in.string(),
-                    in.string(),
-                    in.bool() ? LogPosition.read(in) : LogPosition.START,
-                    in.u8());
+                    Outlook.read(in),
+                    in.string());
             return new MemberReport(node, status, ShardStats.read(in), in.i64());
         }
     }

@@ -4,12 +4,11 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.node.MembershipMessage.Announcement;
-import io.driftwood.node.MembershipMessage.ForceReply;
-import io.driftwood.node.MembershipMessage.ForceRequest;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.node.MembershipMessage.HeartbeatAck;
 import io.driftwood.node.MembershipMessage.Introduction;
 import io.driftwood.node.MembershipMessage.MapUpdate;
+import io.driftwood.node.MembershipMessage.Replaced;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.node.MembershipMessage.Unformed;
@@ -22,6 +21,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
 import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
@@ -47,7 +47,7 @@ final class ClusterMembership {
     final HeartbeatSender heartbeats;
     final ReadinessGate readiness;
     final LeaderlessAdmin leaderlessAdmin;
-    private final ForcedMapAgreement agreement;
+    final SalvageParty salvage;
     final Founder founder;
     private final CommitWitness witness;
     private final NodeContext self;
@@ -64,17 +64,16 @@ final class ClusterMembership {
     private long broadcastTerm;
     private long broadcastVersion;
 
-    ClusterMembership(NodeContext self, HostProcess host, ShardObserver observer) {
+    ClusterMembership(NodeContext self, SalvageRecord salvaged, HostProcess host, ShardObserver observer) {
         this.self = self;
         this.host = host;
         this.observer = observer;
         witness = new CommitWitness(self);
         heartbeats = new HeartbeatSender(self);
         readiness = new ReadinessGate(self);
-        agreement = new ForcedMapAgreement(
-                self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY), this::learn);
-        leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement, process -> {
-            if (groups != null) groups.replication.vouch(Refs.DIRECTORY, process);
+        salvage = new SalvageParty(self, salvaged, host, this::groups, witness::positions);
+        leaderlessAdmin = new LeaderlessAdmin(self, this::report, (group, member, excuse) -> {
+            if (groups != null) groups.replication.excuse(group, member, excuse);
         });
         founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
         startedAtNs = self.loop.nanoTime();
@@ -129,22 +128,37 @@ final class ClusterMembership {
 
     void tick() {
         long now = self.loop.nanoTime();
+        if (salvage.holdsNode()) {
+            // The salvage may have been finished without this node, and then the answer says so.
+            if (isIntroductionDue(now)) introduceToAnyone();
+            return;
+        }
         if (self.identity().isNone()) warnIfUnformed(now);
         else heartbeatIfDue();
         witness.saveIfDue();
         Coordinator coordinator = coordinator();
-        if ((coordinator == null && heartbeats.isInTouch()) || now - nextIntroductionNs < 0) return;
-        nextIntroductionNs =
-                now + self.settings.directory().intervalNs(self.map().nodes().size());
+        if ((coordinator == null && heartbeats.isInTouch()) || !isIntroductionDue(now)) return;
         if (coordinator != null) {
-            // A silent node may be content with a directory of another epoch. Then nobody else would compare their
-            // maps.
+            // The silent nodes may have been salvaged as a cluster without the rest, and nobody else here would find
+            // out.
             List<NodeEntry> silent = coordinator.silentNodes();
             if (!silent.isEmpty())
                 introduce(silent.get(Math.floorMod(introductions++, silent.size()))
                         .address());
-            return;
+        } else {
+            introduceToAnyone();
         }
+    }
+
+    private boolean isIntroductionDue(long now) {
+        if (now - nextIntroductionNs < 0) return false;
+        nextIntroductionNs =
+                now + self.settings.directory().intervalNs(self.map().nodes().size());
+        return true;
+    }
+
+    private void introduceToAnyone() {
+        if (self.identity().isNone()) salvage.contacts().forEach(this::introduce);
         List<String> seeds = self.settings.seeds();
         if (self.identity().isNone() && self.bootstrap.id() != 0) {
             seeds.forEach(this::introduce);
@@ -197,9 +211,18 @@ final class ClusterMembership {
                 .frame());
     }
 
-    /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
-    void receiveForeign(MessageType type, long cluster, Link from, Reader body) {
+    /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet.
+     *
+     * @param onlyListens whether this node is held back, and so must answer no other
+     */
+    void receiveForeign(MessageType type, long cluster, Link from, Reader body, boolean onlyListens) {
         MembershipMessage message = type == MessageType.MEMBERSHIP ? MembershipMessage.read(body) : null;
+        if (message instanceof Replaced news) salvage.replaced(news);
+        if (onlyListens) return;
+        String name = message instanceof Introduction peer ? peer.name() : "";
+        boolean isCall = message instanceof Introduction || message instanceof Heartbeat;
+        if (message instanceof ReportRequest) salvage.answerIfReplaced(cluster, name, from); // It is on a copy (F5).
+        if (isCall && salvage.answerIfReplaced(cluster, name, from)) return;
         if (message instanceof WrongCluster refuser) {
             onWrongCluster(refuser, cluster);
         } else if (self.identity().isNone()) {
@@ -210,8 +233,7 @@ final class ClusterMembership {
                 && message instanceof Introduction peer
                 && peer.name().equals(self.settings.cluster())) {
             from.send(new Welcome(peer.name(), self.identity()).frame());
-            if (peer.node().id() == 0) leaderlessAdmin.noteApplicant(peer.node(), peer.incarnation());
-        } else if (message instanceof Introduction || message instanceof Heartbeat) {
+        } else if (isCall) {
             LOG.debug("Refusing a node of cluster {}", cluster);
             from.send(new WrongCluster(self.settings.address(), self.settings.cluster()).frame());
         }
@@ -267,7 +289,7 @@ final class ClusterMembership {
                 if (unformed.askerIncarnation() == self.incarnation) onUnformed(unformed.seed());
             }
             case MapUpdate update -> learn(update.identity());
-            case WrongCluster _, Welcome _ -> {} // They count only from another cluster.
+            case WrongCluster _, Welcome _, Replaced _ -> {} // They count only from another cluster.
             case Heartbeat heartbeat -> {
                 onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
                 onHeartbeat(from, heartbeat.report());
@@ -289,8 +311,6 @@ final class ClusterMembership {
                 from.send(new ReportReply(report()).frame());
             }
             case ReportReply reply -> leaderlessAdmin.reported(reply.report());
-            case ForceRequest request -> agreement.requested(from, request);
-            case ForceReply reply -> agreement.replied(reply);
         }
     }
 
@@ -310,7 +330,6 @@ final class ClusterMembership {
             introduce(from);
         } else {
             sendMapIfNewer(from, peer.mapVersion());
-            if (peer.node().id() == 0) leaderlessAdmin.noteApplicant(peer.node(), peer.incarnation());
         }
     }
 

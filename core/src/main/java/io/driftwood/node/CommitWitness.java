@@ -11,6 +11,7 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -101,6 +102,12 @@ final class CommitWitness {
     private boolean isOpen(int group) {
         ShardEntry entry = self.map().shard(group);
         return group == Refs.DIRECTORY || (entry != null && entry.open());
+    }
+
+    SortedMap<Integer, LogPosition> positions() {
+        SortedMap<Integer, LogPosition> positions = new TreeMap<>();
+        latest.forEach((group, commit) -> positions.put(group, commit.position));
+        return positions;
     }
 
     /** What passes between a node and the coordinator, either way. */

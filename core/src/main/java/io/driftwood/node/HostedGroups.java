@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Placements;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
 import io.driftwood.directory.coordinator.DirectoryMember;
@@ -19,6 +20,7 @@ import io.driftwood.raft.Replication;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.message.Excuse;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
@@ -69,9 +71,7 @@ final class HostedGroups {
                 self.storage,
                 group -> group.id() == Refs.DIRECTORY ? new DirectoryMember(group, host) : new Shard(group, context),
                 settings.replication());
-        // Shards are listed again from their reports, and programs that only lost entries had are told that they have
-        // expired.
-        replication.markAsReplaceable(Refs.DIRECTORY);
+
         replication.awaitWitnesses(group -> group != Refs.DIRECTORY); // Until the coordinator answers.
         NodeEntry listed = self.map().nodeAt(settings.address());
         if (listed != null && listed.memoryLimitBytes() > settings.memoryLimitBytes()) {
@@ -139,22 +139,15 @@ final class HostedGroups {
 
     private void place(ClusterMap map) {
         placed = map;
-        replication.place(Refs.DIRECTORY, placement(map.directoryGroup()));
-        for (ShardEntry shard : map.shards()) replication.place(shard.id(), placement(shard));
+        replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup()));
+        for (ShardEntry shard : map.shards()) replication.place(shard.id(), Placements.of(shard));
         for (MemberStatus member : replication.status()) {
             int id = member.group();
-            // R8. A copy that has had an object has opened, whatever the map says. The coordinator lists it again.
+            // R8. A copy that has had an object has opened, whatever the map says.
             Shard shard = shard(id);
             if (map.hasGivenUp(id) && (shard == null || shard.stats().allocated() == 0))
                 replication.place(id, new GroupPlacement(List.of(), member.epoch(), List.of()));
         }
-    }
-
-    private static GroupPlacement placement(ShardEntry group) {
-        List<Identity> founders = new ArrayList<>();
-        for (int i = 0; i < group.founders().length; i++)
-            founders.add(new Identity(group.nodes()[i], group.founders()[i]));
-        return GroupPlacement.of(group.nodes(), group.epoch(), founders);
     }
 
     /** H7. Of every copy here, whether or not its shard has a leader. */
@@ -190,6 +183,7 @@ final class HostedGroups {
         for (MemberStatus status : replication.status()) {
             print = 31 * print + status.group();
             print = 31 * print + status.term();
+            print = 31 * print + status.incarnation();
             print = 31 * print + 2L * status.role().code() + (status.settled() ? 1 : 0);
             print = 31 * print + status.voters().hashCode();
             if (status.role() == MemberStatus.Role.LEADER) print = 31 * print + self.routes.limitBytes(status.group());
@@ -266,13 +260,8 @@ final class HostedGroups {
         }
 
         @Override
-        public void vouch(int group, Identity process) {
-            replication.vouch(group, process);
-        }
-
-        @Override
-        public void giveUp(int group, Identity process) {
-            replication.giveUp(group, process);
+        public void excuse(int group, Identity member, Excuse excuse) {
+            replication.excuse(group, member, excuse);
         }
 
         @Override

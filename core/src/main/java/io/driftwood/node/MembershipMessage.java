@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.node.CommitWitness.Commit;
+import io.driftwood.salvage.Succession;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -119,33 +120,16 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     /**
-     * Asks a node to agree to a map that forces the directory on.
+     * To a node whose cluster has been salvaged without it, from a node of the new one.
      *
-     * @param isFinal all have agreed, and this node is to take the map
-     * @param mapVersion that of the map from which it was made
-     * @param incarnation with the term, as this node reported them
+     * @param isOpen whether the new cluster's founding has ended
+     * @param contacts the addresses of its directory's nodes
      */
-    record ForceRequest(
-            long attempt, boolean isFinal, long mapVersion, long incarnation, long term, ClusterIdentity forced)
-            implements MembershipMessage {
+    record Replaced(Succession successor, boolean isOpen, List<String> contacts) implements MembershipMessage {
         @Override
         public void write(Writer out) {
-            out.code(MembershipMessageType.FORCE_REQUEST).i64(attempt).bool(isFinal);
-            forced.write(out.i64(mapVersion).i64(incarnation).i64(term));
-        }
-    }
-
-    /**
-     * @param incarnation as in the request
-     * @param objection the rest of a sentence that begins with the node's name; or empty, if it agrees
-     */
-    record ForceReply(long attempt, long incarnation, String objection) implements MembershipMessage {
-        @Override
-        public void write(Writer out) {
-            out.code(MembershipMessageType.FORCE_REPLY)
-                    .i64(attempt)
-                    .i64(incarnation)
-                    .string(objection);
+            successor.write(out.code(MembershipMessageType.REPLACED));
+            out.bool(isOpen).list(contacts, (each, to) -> to.string(each));
         }
     }
 
@@ -163,9 +147,7 @@ sealed interface MembershipMessage extends MessageBody {
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
-            case FORCE_REQUEST ->
-                new ForceRequest(in.i64(), in.bool(), in.i64(), in.i64(), in.i64(), ClusterIdentity.read(in));
-            case FORCE_REPLY -> new ForceReply(in.i64(), in.i64(), in.string());
+            case REPLACED -> new Replaced(Succession.read(in), in.bool(), in.list(Reader::string));
         };
     }
 

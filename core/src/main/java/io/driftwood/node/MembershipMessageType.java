@@ -18,8 +18,7 @@ enum MembershipMessageType implements Coded {
     WELCOME(9),
     VOTERS_REQUEST(10),
     VOTERS_REPLY(11),
-    FORCE_REQUEST(20),
-    FORCE_REPLY(21);
+    REPLACED(20);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

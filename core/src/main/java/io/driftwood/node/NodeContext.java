@@ -66,7 +66,7 @@ final class NodeContext {
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
         routes = new Routes(router);
         incarnation = loop.random().nextLong(1, 1L << 53);
-        storage.noteStart(incarnation); // An order to force the directory on may name a process that has no id yet.
+
         SavedCluster saved = SavedCluster.load(storage);
         plan = FoundingPlan.pending(storage);
         if (plan != null) saved = SavedCluster.before(plan, saved, settings);
@@ -127,7 +127,8 @@ final class NodeContext {
         if (next.isNone() || map.version() <= map().version() || fault != null) return;
         if (!identity.isNone() && map.cluster() != map().cluster()) return;
         NodeEntry listed = map.nodeAt(settings.address());
-        // A forced map may lack this node. Restarted on that, it would lose the id by which its groups know it.
+        // The map may lack this node, if it was forgotten while it ran. Restarted on that, it would lose the id by
+        // which its groups know it.
         if (id == 0 || listed != null || storage.groups().stream().allMatch(log -> log.lastIndex() == 0))
             save(next, () -> {});
         if (id == 0 || listed == null || listed.id() == id) {

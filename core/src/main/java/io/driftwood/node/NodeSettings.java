@@ -61,6 +61,11 @@ public record NodeSettings(
                 StorageSettings.DEFAULT);
     }
 
+    NodeSettings withCluster(String name) {
+        return new NodeSettings(
+                name, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage);
+    }
+
     public NodeSettings with(DirectorySettings next) {
         return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, next, collector, replication, storage);
     }

@@ -10,8 +10,6 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
-import io.driftwood.wire.message.MessageBody;
-import io.driftwood.wire.message.OlderEpochMessage;
 import io.driftwood.wire.message.RestartedMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +46,7 @@ final class ProgramWitnesses {
             return true;
         }
         LogPosition committed = leader.committed();
-        Milestone reached = new Milestone(committed.epoch(), committed.past(), committed.index());
+        Milestone reached = new Milestone(committed.past(), committed.index());
         if (leader.id() == Refs.DIRECTORY) {
             if (reached.isAfter(seen)) from.send(new CommittedMessage(reached).frame(out, leader.id()));
             return false;
@@ -60,13 +58,7 @@ final class ProgramWitnesses {
     }
 
     private static boolean lacks(Group leader, Milestone seen) {
-        LogPosition committed = leader.committed();
-        // A loss in the directory expires only those that joined in what was lost. One in a shard evicts all (H5).
-        // In another past than the one that was cut short, the program's id may have gone to another before the loss.
-        if (leader.id() == Refs.DIRECTORY
-                && committed.hasGivenUp(seen.epoch(), seen.index())
-                && committed.wasOnTheWayTo(seen.epoch(), seen.past(), seen.index())) return false;
-        return committed.lacks(seen.epoch(), seen.past(), seen.index());
+        return leader.committed().lacks(seen.past(), seen.index());
     }
 
     private void tellOnceConfirmed(Group leader, int program, Milestone seen, Link from) {
@@ -79,20 +71,14 @@ final class ProgramWitnesses {
     }
 
     private void tell(Group leader, int program, Milestone seen, Link to) {
-        // The members that a forced recovery left out can confirm each other, and are no judge of the later epoch.
-        boolean mayBeLeftOut = seen.epoch() > leader.epoch();
-        MessageBody news = mayBeLeftOut ? new OlderEpochMessage() : new ExpiredMessage(program);
-        to.send(news.frame(out, leader.id()));
+        to.send(new ExpiredMessage(program).frame(out, leader.id()));
         if (loop.nanoTime() - nextWarningNs < 0) return;
         nextWarningNs = loop.nanoTime() + WARN_EVERY_NS;
         LOG.warn(
-                "Program {} says that it saw {} commit an entry {} of epoch {}, which it does not have, and {}. If that is true,"
-                        + " {}its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
+                "Program {} says that it saw {} commit an entry {}, which it does not have, and is told that it has expired. If that is true,"
+                        + " its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
                 program,
                 StatusFormat.group(leader.id()),
-                seen.index(),
-                seen.epoch(),
-                mayBeLeftOut ? "is not served" : "is told that it has expired",
-                mayBeLeftOut ? "either a forced recovery has gone on without these members, or " : "");
+                seen.index());
     }
 }

@@ -54,9 +54,11 @@ public record SavedCluster(String address, String name, long founding, ClusterId
     /** @throws IllegalArgumentException if it is another node's */
     void checkOwner(NodeSettings node) {
         if (!name.equals(node.cluster())) {
-            throw new IllegalArgumentException("This data directory belongs to the cluster '" + name + "', not '"
-                    + node.cluster() + "'. Correct the node's `cluster` or its `data`. If the cluster has been restored"
-                    + " since, and this directory was not, give this node an empty one.");
+            throw new IllegalArgumentException(
+                    "This data directory belongs to the cluster '" + name + "', not '"
+                            + node.cluster()
+                            + "'. Correct the node's `cluster` or its `data`. If the cluster has been restored"
+                            + " since, and this directory was not, give this node an empty one. If it has been salvaged without this node, start the node under the former name, and it sets its data aside.");
         }
         if (!address.equals(node.address())) {
             throw new IllegalArgumentException("This data directory belongs to the node at " + address + ", not "

@@ -16,6 +16,7 @@ import io.driftwood.platform.Network;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.routing.Router;
+import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.Disk;
@@ -33,7 +34,6 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
-import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceMessage;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.JoinMessage;
@@ -44,10 +44,15 @@ import io.driftwood.wire.message.TermCheckMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One server, as its loop sees it. Every method is called on that loop. */
 public final class ServerNode implements Actor {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
+
     /** How many ticks a graceful stop waits for other members to take the lead. */
     private static final int HAND_OVER_TICKS = 60;
 
@@ -70,9 +75,16 @@ public final class ServerNode implements Actor {
      */
     public ServerNode(
             NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver observer) {
-        self = new NodeContext(
-                settings, loop, network, Storage.open(disk, loop, settings.storage()), host.budget(), this::handle);
-        membership = new ClusterMembership(self, host, observer);
+        Storage storage = Storage.open(disk, loop, settings.storage());
+        SalvageRecord salvaged = SalvageParty.load(storage, settings);
+        String name = salvaged.nameFor(settings.cluster());
+        if (!name.equals(settings.cluster()))
+            LOG.warn(
+                    "This node is set up for the cluster '{}', and because of a salvage runs as a node of '{}'",
+                    settings.cluster(),
+                    name);
+        self = new NodeContext(settings.withCluster(name), loop, network, storage, host.budget(), this::handle);
+        membership = new ClusterMembership(self, salvaged, host, observer);
         early = new EarlyFrames(loop);
         witnesses = new ProgramWitnesses(loop);
     }
@@ -85,7 +97,13 @@ public final class ServerNode implements Actor {
     private void run() {
         self.disk.warnIfSmall();
         membership.startGroups();
+        if (isHeld()) membership.salvage.start();
         self.loop.schedule(0, this::tick);
+    }
+
+    /** Whether a salvage has stopped it. Its members may exist, but hear nothing and have no turns. */
+    private boolean isHeld() {
+        return membership.salvage.holdsNode();
     }
 
     private void switchTo(FoundingPlan plan, Runnable accepted) {
@@ -109,7 +127,7 @@ public final class ServerNode implements Actor {
             return;
         }
         membership.expectCopy(accepted);
-        if (self.identity().isNone()) {
+        if (self.identity().isNone() || isHeld()) {
             start();
             return;
         }
@@ -134,7 +152,7 @@ public final class ServerNode implements Actor {
         if (closed) return;
         self.loop.schedule(self.settings.directory().tickNs(), this::tick);
         self.disk.tick(self.loop.nanoTime());
-        if (gate != null) gate.tick();
+        if (gate != null && !isHeld()) gate.tick();
         else membership.tick();
         if (membership.readiness.obstacle() != null && ownHealth().ready())
             membership.readiness.ask(membership.coordinator());
@@ -155,16 +173,16 @@ public final class ServerNode implements Actor {
         if (isOfNodes || (isFromNode && Router.takes(type))) {
             long cluster = ClusterIdFilter.stripClusterId(frame);
             sender = self.network.toSender(from);
-            if (gate != null) {
-                if (cluster == self.map().cluster()) gate.receive(type, sender, frame);
+            if (cluster != self.map().cluster()) {
+                membership.receiveForeign(type, cluster, sender, frame, gate != null || isHeld());
                 return;
             }
-            if (cluster != self.map().cluster()) {
-                membership.receiveForeign(type, cluster, sender, frame);
+            if (gate != null && !isHeld()) {
+                gate.receive(type, sender, frame);
                 return;
             }
         }
-        if (gate != null && type != MessageType.ASK) return;
+        if ((gate != null || isHeld()) && type != MessageType.ASK) return;
         if (Router.takes(type)) self.router.receive(type, sender, frame);
         else handle(type, group, type == MessageType.REPLICATION ? sender : self.router.answering(sender), frame);
     }
@@ -204,11 +222,7 @@ public final class ServerNode implements Actor {
             ProgramKeys keys,
             Link from,
             Reader body) {
-        // H5: a shard that has been forced on may have a leader before the fence has reached it.
-        if (self.map().lost().evicts(program)) {
-            from.send(new ExpiredMessage(program).frame(new Writer(), group));
-            return;
-        }
+
         Shard shard = ledShard(group);
         if (shard == null) {
             keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, seen, keys, from, kept));
@@ -272,7 +286,12 @@ public final class ServerNode implements Actor {
         boolean needsNoCoordinator = request.command() == AdminCommand.STATUS
                 || (request.command() == AdminCommand.RECOVER
                         && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
-        if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
+        if (request.command() == AdminCommand.SALVAGE) membership.salvage.handle(request);
+        else if (isHeld()
+                && (request.command() == AdminCommand.STATUS || request.command() == AdminCommand.NODE_STATUS))
+            request.answer(localStatus()::write);
+        else if (isHeld()) request.refuse(SalvageParty.FROZEN);
+        else if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
         else if (request.command() == AdminCommand.USED_TYPES) answerUsedTypes(request);
         else if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))
@@ -365,7 +384,7 @@ public final class ServerNode implements Actor {
         if (closed) return false;
         HostedGroups groups = membership.groups();
         early.release();
-        boolean busy = groups != null && groups.endTurn();
+        boolean busy = groups != null && !isHeld() && groups.endTurn();
         busy |= early.release();
         self.router.flush();
         // S12. Until the groups have noted the loss, a batch would hide it from the next start.
@@ -425,6 +444,13 @@ public final class ServerNode implements Actor {
         HostedGroups groups = membership.groups();
         if (stopping) problems.add("This node is stopping.");
         if (self.map().ancestry().isFounding()) problems.add(StatusFormat.BEING_FOUNDED);
+        if (isHeld())
+            return new NodeHealth(
+                    self.id(),
+                    healthy,
+                    false,
+                    Stream.concat(Stream.of(SalvageParty.FROZEN), problems.stream())
+                            .toList());
         if (self.identity().isNone()) problems.add(self.bootstrap.obstacle());
         else if (gate != null) problems.add(CopyGate.WHY);
         else if (!membership.heartbeats.isInTouch()) problems.add("This node can't find a coordinator.");

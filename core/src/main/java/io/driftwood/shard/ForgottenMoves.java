@@ -60,7 +60,7 @@ final class ForgottenMoves {
         map = latest;
         ownEpoch = state.heap.epoch();
         for (ClusterMap.ShardEntry peer : latest.shards()) {
-            int sum = ownEpoch + peer.epoch();
+            int sum = ownEpoch + routes.map().ancestry().era();
             if (!peer.open() || peer.id() == state.heap.shard() || sum <= epochs.getOrDefault(peer.id(), 0)) continue;
             epochs.put(peer.id(), sum);
             owed.put(peer.id(), 0);

@@ -35,12 +35,15 @@ final class Peers {
     /** The body of a {@link RecordKind#PEERS} record with what the map has to add. It is empty if there is nothing. */
     byte[] newsIn(ClusterMap map) {
         List<ClusterMap.ShardEntry> news = map.shards().stream()
-                .filter(entry -> entry.open() && (!isOpen(entry.id()) || entry.epoch() > epochOf(entry.id())))
+                .filter(entry ->
+                        entry.open() && (!isOpen(entry.id()) || map.ancestry().era() > epochOf(entry.id())))
                 .toList();
         Writer out = new Writer();
         if (!news.isEmpty() || map.rootShard() != rootShard)
             out.u16(map.rootShard())
-                    .list(news, (entry, to) -> to.u16(entry.id()).u8(entry.epoch()));
+                    .list(
+                            news,
+                            (entry, to) -> to.u16(entry.id()).u8(map.ancestry().era()));
         return out.toArray();
     }
 

@@ -90,7 +90,7 @@ final class ProposalBatcher implements GcLog {
 
     @Override
     public int epoch() {
-        return group.epoch();
+        return routes.map().ancestry().era();
     }
 
     /** H2. It can't wait for room: any entry would begin the epoch, and could make objects, without it. */
@@ -204,7 +204,7 @@ final class ProposalBatcher implements GcLog {
 
     private void propose(Writer next) {
         byte[] bytes = next.array();
-        bytes[0] = (byte) Math.max(group.epoch(), routes.map().ancestry().era());
+        bytes[0] = (byte) routes.map().ancestry().era();
         long nowMs = clockMs.getAsLong();
         if (applied == proposed) oldestSinceMs = nowMs;
         Bytes.putI64(bytes, 1, nowMs);

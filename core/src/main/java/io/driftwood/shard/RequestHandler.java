@@ -161,7 +161,7 @@ final class RequestHandler {
     private void inform(@Nullable ClientConnection client, Link to) {
         if (client == null || client.told == null) return;
         LogPosition committed = group.committed();
-        Milestone reached = new Milestone(committed.epoch(), committed.past(), committed.index());
+        Milestone reached = new Milestone(committed.past(), committed.index());
         if (!reached.isAfter(client.told)) return;
         client.told = reached;
         to.send(new CommittedMessage(reached).frame(progress, shard));

@@ -1,7 +1,6 @@
 package io.driftwood.shard;
 
 import io.driftwood.gc.shard.LeaderCollector;
-import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -77,7 +76,6 @@ final class ShardLeader {
         this.nextSearchNs = startNs;
         this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
         // H2: a directory that knows nothing of this order may have forced the shard into the same epoch.
-        if (group.epoch() > state.heap.epoch()) log.startEpochAt(loop.random().nextInt(Heap.EPOCH_STARTS));
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
         this.inbox = new CollectorInbox(collector, context);

@@ -1,22 +1,19 @@
 package io.driftwood.directory;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.NodeReport.MemberReport;
-import io.driftwood.directory.coordinator.ForcedRecovery;
 import io.driftwood.directory.coordinator.NodeRemoval;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.DiskStats;
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.RemovalPlan.Action;
 import io.driftwood.wire.ShardStats;
@@ -31,17 +28,6 @@ class RecoveryLimitTest implements Link {
 
     private String answer = "";
 
-    @Test
-    void aShardIsForcedOnlySoOften() {
-        int[] nodes = {1};
-        var shard = new ShardEntry(1, nodes, true, 1 << 20, Limit.FORCED_RECOVERIES.max(), new long[0]);
-        var map = new ClusterMap(1, 1, List.of(new NodeEntry(1, "a:1", "a")), nodes, List.of(shard), 1);
-        NodeLiveness liveness = NodeLiveness.of(map, List.of(), DirectorySettings.DEFAULT);
-        assertNull(ForcedRecovery.plan(
-                map, shard, liveness, new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force"))));
-        assertTrue(answer.contains(Limit.FORCED_RECOVERIES.reached()), answer);
-    }
-
     /** Node 1 leads the shard, node 3 is gone, and node 4 is the spare. */
     private Action stepWithSpareOf(long memoryBytes) {
         List<NodeEntry> nodes = IntStream.rangeClosed(1, 4)
@@ -54,6 +40,7 @@ class RecoveryLimitTest implements Link {
                 1,
                 MemberStatus.Role.LEADER,
                 1,
+                1,
                 0,
                 1,
                 voters,
@@ -65,11 +52,8 @@ class RecoveryLimitTest implements Link {
                 true,
                 false,
                 List.of(),
-                List.of(),
-                "",
-                "",
-                LogPosition.START,
-                0);
+                Outlook.NEEDS_NOTHING,
+                "");
         var stats = new ShardStats(1, SHARD_BYTES, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         List<NodeReport> reports = List.of(
                 report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0))),
@@ -91,7 +75,7 @@ class RecoveryLimitTest implements Link {
     }
 
     @Test
-    void aShardIsNotStartedEmptyOverACopyWhoseDiskHasAPassingFault() {
+    void aShardIsNotCalledLostOverACopyWhoseDiskHasAPassingFault() {
         List<NodeEntry> nodes = IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> new NodeEntry(id, "n" + id, "h" + id))
                 .toList();
@@ -101,6 +85,7 @@ class RecoveryLimitTest implements Link {
         var copy = new MemberStatus(
                 1,
                 MemberStatus.Role.RECOVERING,
+                1,
                 1,
                 0,
                 0,
@@ -113,11 +98,8 @@ class RecoveryLimitTest implements Link {
                 false,
                 false,
                 List.of(),
-                List.of(),
-                "full",
-                "",
-                LogPosition.START,
-                0);
+                Outlook.NEEDS_NOTHING,
+                "full");
         List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0));
         List<NodeReport> reports = List.of(
                 new NodeReport(
@@ -125,8 +107,12 @@ class RecoveryLimitTest implements Link {
                 report(nodes.get(1), List.of()),
                 report(nodes.get(2), List.of()));
         NodeLiveness liveness = NodeLiveness.of(map, reports, DirectorySettings.DEFAULT);
-        assertNull(ForcedRecovery.plan(
-                map, shard, liveness, new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force"))));
+        NodeRemoval.recoverGroup(
+                map,
+                shard,
+                liveness,
+                new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force")),
+                (_, _, _) -> {});
         assertTrue(answer.contains("may be the best on node 1"), answer);
     }
 

@@ -379,20 +379,12 @@ class BackupTest {
             }
         }
 
-        for (ClusterStatus.Group each : cluster.status().shards()) {
-            if (each.leader() != 0) continue;
-            String dryRun =
-                    cluster.command(AdminCommand.RECOVER, "" + each.id()).text();
-            assertTrue(dryRun.contains("old copies") && !dryRun.contains("missing nodes"), dryRun);
-            assertTrue(
-                    cluster.command(AdminCommand.RECOVER, each.id() + " force").ok());
-            cluster.run(5000 * MS);
-        }
+        String refusal =
+                cluster.command(AdminCommand.RECOVER, shard.id() + " force").text();
+        assertTrue(refusal.contains("CONFIRMED WRITES MAY BE LOST"), refusal);
+        assertTrue(cluster.salvageWithout().containsKey(shard.id()));
         cluster.awaitSettled(6);
-        for (MemberStatus member : cluster.node(members.getFirst()).members()) {
-            assertTrue(member.whole());
-            if (member.group() == shard.id()) assertTrue(member.loss().contains("are lost"), member.loss());
-        }
+        for (MemberStatus member : cluster.node(members.getFirst()).members()) assertTrue(member.whole());
     }
 
     @Test

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RemovalPlan;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -48,14 +51,14 @@ class GoneForGoodTest {
         cluster.start(address);
     }
 
-    private static List<Integer> epochs(ClusterStatus status) {
-        List<Integer> epochs = new ArrayList<>(List.of(status.directory().epoch()));
-        status.shards().forEach(shard -> epochs.add(shard.epoch()));
-        return epochs;
+    private static List<Integer> epochs(TestCluster cluster) {
+        return cluster.node(cluster.coordinator()).map().shards().stream()
+                .map(ShardEntry::epoch)
+                .toList();
     }
 
     @Test
-    void eachGroupIsForcedOnceHoweverOftenItIsAsked() {
+    void theGroupsGoOnWithTwoCopiesHoweverOftenItIsAsked() {
         try (TestCluster cluster = TestCluster.of(3)) {
             cluster.destroy("n3");
             restart(cluster, "n2");
@@ -64,14 +67,17 @@ class GoneForGoodTest {
                     cluster.ask("n1", Role.PROGRAM, AdminCommand.STATUS, "").bytes()));
             assertTrue(stuck.problems().toString().contains("'driftwood recover --gone 3'"), stuck::toString);
             assertEquals(4, plan(cluster, "n3").steps().size(), "the shards are shown before there is a coordinator");
-            assertEquals(Set.of(Action.FORCE), actions(cluster, "3"));
+            assertEquals(Set.of(Action.EXCUSE), actions(cluster, "3"));
 
             plan(cluster, "3 force");
             cluster.status();
             cluster.await("done", () -> plan(cluster, "3 force").steps().isEmpty());
             assertTrue(cluster.command(AdminCommand.FORGET, "3").ok());
             assertEquals(new RemovalPlan(List.of(), List.of()), plan(cluster, "3 force"));
-            assertEquals(List.of(1, 1, 1, 1), epochs(cluster.status()));
+            assertEquals(List.of(0, 0, 0), epochs(cluster));
+            restart(cluster, "n1");
+            cluster.start("n4");
+            for (var group : cluster.awaitSettled(3).shards()) assertEquals(3, group.nodes().length);
         }
     }
 
@@ -108,7 +114,7 @@ class GoneForGoodTest {
     }
 
     @Test
-    void groupsThatCanElectAreNotForcedAndWaitForNoGrace() {
+    void groupsThatCanElectWaitForNoGrace() {
         try (TestCluster cluster = TestCluster.of(4)) {
             String victim = cluster.coordinator().equals("n3") ? "n2" : "n3";
             int id = cluster.node(victim).id();
@@ -117,7 +123,7 @@ class GoneForGoodTest {
             cluster.await("silent", () -> ask(cluster, id + " force").ok());
             cluster.await("done", () -> plan(cluster, id + " force").steps().isEmpty());
             assertTrue((cluster.nowMs() - diedMs) * MS < TestCluster.SETTINGS.graceNs());
-            assertEquals(Set.of(0), Set.copyOf(epochs(cluster.status())));
+            assertEquals(Set.of(0), Set.copyOf(epochs(cluster)));
         }
     }
 
@@ -142,21 +148,20 @@ class GoneForGoodTest {
     }
 
     @Test
-    void aSecondNodeThatIsDownMustBeNamedAndThenEachLossAccepted() {
+    void aSecondNodeThatIsDownMustBeNamedAndThenOnlyASalvageWillDo() {
         try (TestCluster cluster = TestCluster.of(3)) {
             cluster.destroy("n3");
             cluster.kill("n2");
             cluster.start("n4");
             cluster.run(5000 * MS);
-            assertEquals(Set.of(Action.BLOCKED), actions(cluster, "3 force 0"));
-            assertEquals(Set.of(Action.FORCE_WITH_LOSS), actions(cluster, "2,3 force"));
+            assertEquals(Set.of(Action.BLOCKED), actions(cluster, "3 force"));
+            assertEquals(Set.of(Action.SALVAGE), actions(cluster, "2,3 force"));
             cluster.run(5000 * MS);
             assertTrue(cluster.nodes().stream().allMatch(node -> node.status() == null));
 
-            plan(cluster, "2,3 force 0");
-            cluster.run(5000 * MS);
-            assertEquals(Set.of(Action.FORCE_WITH_LOSS), actions(cluster, "2,3 force 2"));
-            assertEquals(List.of(1, 0, 1, 0), epochs(cluster.status()));
+            assertTrue(plan(cluster, "2,3").steps().getLast().text().contains("'driftwood salvage'"));
+            cluster.start("n2");
+            cluster.await("done", () -> plan(cluster, "3 force").steps().isEmpty());
         }
     }
 
@@ -167,9 +172,67 @@ class GoneForGoodTest {
             cluster.destroy("n2");
             cluster.start("n2");
             cluster.run(5000 * MS);
-            assertEquals(Set.of(Action.FORCE_WITH_LOSS), actions(cluster, "3"));
-            assertTrue(plan(cluster, "3").steps().getLast().text().contains("only nodes 2, 3 had"));
+            assertEquals(Set.of(Action.SALVAGE), actions(cluster, "3"));
+            assertTrue(plan(cluster, "3").steps().getLast().text().contains("Nodes [2, 3] may have confirmed"));
         }
+    }
+
+    /** The other groups could go on, but a salvage must follow, and the operator may yet find the disks instead. */
+    @Test
+    void oneGroupThatMayHaveLostWritesStopsAllOfIt() {
+        try (TestCluster cluster = TestCluster.of(9)) {
+            ClusterMap before = cluster.node(cluster.coordinator()).map();
+            int[] lost = shardApartFromTheDirectory(before).nodes();
+            for (int node : List.of(lost[0], lost[1])) cluster.destroy(cluster.addressOf(node));
+            cluster.run(2000 * MS);
+            assertTrue(plan(cluster, lost[0] + "," + lost[1] + " force").needsSalvage());
+            cluster.run(200 * MS);
+            assertTrue(
+                    cluster.status().nodes().stream().noneMatch(node -> node.state() == ClusterStatus.NodeState.DEAD));
+        }
+    }
+
+    /** A member that restarts on its way out is dropped at once, which leaves two voters until its successor can be reached. */
+    @Test
+    void theLastMemberOfAShardGoesOnInANewEpoch() {
+        try (TestCluster cluster = TestCluster.of(9)) {
+            ShardEntry shard = shardApartFromTheDirectory(
+                    cluster.node(cluster.coordinator()).map());
+            List<String> members =
+                    Arrays.stream(shard.nodes()).mapToObj(cluster::addressOf).toList();
+            cluster.kill(members.get(2));
+            while (Objects.requireNonNull(
+                            cluster.node(cluster.coordinator()).map().shard(shard.id()))
+                    .isOn(shard.nodes()[2])) cluster.run(MS / 10);
+            for (int n = 1; n <= 9; n++) if (!members.contains("n" + n)) cluster.cut(members.getFirst(), "n" + n);
+            cluster.start(members.get(2));
+            Supplier<MemberStatus> last =
+                    () -> Objects.requireNonNull(cluster.node(members.get(1)).member(shard.id()));
+            cluster.await("two members", () -> last.get().members().size() == 2);
+            cluster.run(200 * MS);
+            long committed = last.get().appliedIndex();
+            cluster.destroy(members.getFirst());
+            cluster.run(5000 * MS);
+            assertTrue(plan(cluster, "" + shard.nodes()[0]).has(shard.id(), Action.NEW_EPOCH));
+            cluster.await(
+                    "done",
+                    () -> plan(cluster, shard.nodes()[0] + " force").steps().isEmpty());
+            assertEquals(
+                    1,
+                    Objects.requireNonNull(
+                                    cluster.node(cluster.coordinator()).map().shard(shard.id()))
+                            .epoch());
+            assertTrue(members(cluster).stream()
+                    .anyMatch(member ->
+                            member.group() == shard.id() && member.settled() && member.appliedIndex() > committed));
+        }
+    }
+
+    private static ShardEntry shardApartFromTheDirectory(ClusterMap map) {
+        return map.shards().stream()
+                .filter(each -> Arrays.stream(each.nodes()).noneMatch(map.directoryGroup()::isOn))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Seeds 918438 and 966983. */
@@ -193,8 +256,7 @@ class GoneForGoodTest {
             cluster.run(5000 * MS);
             for (Step step : plan(cluster, "" + now[2]).steps())
                 assertFalse(
-                        step.group() == 1 && step.action() == Action.FORCE_WITH_LOSS,
-                        "one disk is lost, but: " + step.text());
+                        step.group() == 1 && step.action() == Action.SALVAGE, "one disk is lost, but: " + step.text());
         }
     }
 
@@ -214,13 +276,26 @@ class GoneForGoodTest {
                     boolean kept = members(cluster).stream()
                             .anyMatch(member -> member.group() == step.group()
                                     && member.lastIndex() >= Objects.requireNonNull(committed.get(step.group())));
-                    assertFalse(step.action() == Action.FORCE && !kept, "seed " + seed + ": " + step);
-                    if (step.action() == Action.FORCE) safe++;
+                    assertFalse(step.action() == Action.EXCUSE && !kept, "seed " + seed + ": " + step);
+                    if (step.action() == Action.EXCUSE) safe++;
                     if (!kept) lost++;
                 }
+                assertSalvageNamesEveryLoss(cluster, gone, committed);
             }
         }
         assertTrue(safe > 10 && lost > 10, safe + " groups were safe, and " + lost + " lost entries");
+    }
+
+    private static void assertSalvageNamesEveryLoss(TestCluster cluster, String gone, Map<Integer, Long> committed) {
+        Set<Integer> named = Objects.requireNonNull(
+                        cluster.salvage(gone.split(",", -1)).preview("next"))
+                .losses()
+                .keySet();
+        committed.forEach((group, index) -> assertTrue(
+                named.contains(group)
+                        || members(cluster).stream()
+                                .anyMatch(member -> member.group() == group && member.lastIndex() >= index),
+                "group " + group));
     }
 
     private static List<MemberStatus> members(TestCluster cluster) {

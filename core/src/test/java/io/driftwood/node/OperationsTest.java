@@ -3,16 +3,19 @@ package io.driftwood.node;
 import static io.driftwood.node.TestCluster.MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.platform.Link.Role;
+import io.driftwood.salvage.SalvageException;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.Reader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,11 +25,6 @@ class OperationsTest {
         return status.shards().stream()
                 .filter(shard -> Arrays.stream(shard.nodes()).anyMatch(member -> member == node))
                 .count();
-    }
-
-    private static void force(TestCluster cluster, int shard) {
-        TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, shard + " force");
-        assertTrue(answer.ok(), () -> answer.text() + cluster.status().problems());
     }
 
     @Test
@@ -131,35 +129,22 @@ class OperationsTest {
                         .problems()
                         .toString()
                         .contains("can't tell whether shard " + shard.id() + " has a leader"));
-                String dryRun =
-                        cluster.command(AdminCommand.RECOVER, "" + shard.id()).text();
-                assertTrue(
-                        dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"),
-                        dryRun);
-                assertEquals(lost == 3, dryRun.contains("set aside is then deleted"), dryRun);
-
-                for (ClusterStatus.Group group : cluster.status().shards()) {
-                    if (group.leader() != 0) continue;
-                    assertTrue(cluster.command(AdminCommand.RECOVER, group.id() + " force")
-                            .ok());
-                    assertFalse(
-                            cluster.command(AdminCommand.RECOVER, group.id() + " force")
-                                    .ok(),
-                            "a repeat forces nothing");
-                }
-                assertEquals(
-                        1,
-                        cluster.awaitSettled(12 - lost)
-                                .shards()
-                                .get(shard.id() - 1)
-                                .epoch());
+                TestCluster.Answer refusal = cluster.command(AdminCommand.RECOVER, shard.id() + " force");
+                assertTrue(!refusal.ok() && refusal.text().contains("recover --gone"), refusal.text());
+                String[] gone = Arrays.stream(shard.nodes())
+                        .limit(lost)
+                        .mapToObj(String::valueOf)
+                        .toArray(String[]::new);
+                String loss = String.valueOf(cluster.salvageWithout(gone).get(shard.id()));
+                assertTrue(loss.contains(lost == 3 ? "any of its data" : "may have confirmed writes"), loss);
+                assertEquals(12, cluster.awaitSettled(12 - lost).shards().size());
             }
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void groupsWhoseMajorityCameBackEmptyCanBeForcedOn(boolean survivorRestarts) {
+    void groupsWhoseMajorityCameBackEmptyCanBeSalvaged(boolean survivorRestarts) {
         try (TestCluster cluster = TestCluster.of(3)) {
             for (String address : List.of("n1", "n2")) cluster.destroy(address);
             if (survivorRestarts) {
@@ -169,29 +154,19 @@ class OperationsTest {
             for (String address : List.of("n1", "n2")) cluster.start(address);
             cluster.run(5000 * MS);
             TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, AdminCommand.RECOVER, "0 force");
-            assertTrue(answer.ok(), answer.text());
-            cluster.run(5000 * MS);
-            assertTrue(cluster.status().problems().toString().contains("driftwood recover 1"));
-            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
-            assertEquals(
-                    List.of(StatusFormat.CYCLES_AWAIT_NODES),
-                    cluster.awaitSettled(3).problems());
-            assertTrue(
-                    cluster.command(AdminCommand.RECOVER, "all-started force").ok());
+            assertTrue(!answer.ok() && answer.text().contains("driftwood salvage"), answer.text());
+            assertEquals(Set.of(0, 1, 2, 3), cluster.salvageWithout().keySet());
             assertEquals(List.of(), cluster.awaitSettled(3).problems());
         }
     }
 
     @Test
-    void groupsForcedOnWithTwoNodesTakeAThirdWhenItComes() {
+    void groupsSalvagedOnTwoNodesTakeAThirdWhenItComes() {
         try (TestCluster cluster = TestCluster.of(3)) {
             for (String address : List.of("n1", "n2")) cluster.destroy(address);
             cluster.start("n4");
             cluster.run(5000 * MS);
-            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
-                    .ok());
-            cluster.run(5000 * MS);
-            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
+            cluster.salvageWithout("n1", "n2");
             cluster.run(5000 * MS);
             cluster.start("n5");
             ClusterStatus status = cluster.awaitSettled(3);
@@ -201,9 +176,8 @@ class OperationsTest {
     }
 
     @Test
-    void theLastNodeAndANewOneCanBeForcedOn() {
+    void theLastNodeAndNewOnesCanBeSalvaged() {
         try (TestCluster cluster = TestCluster.of(3)) {
-            int oldProgram = ProgramsTest.join(cluster, 1, 0).id();
             cluster.destroy("n1");
             cluster.destroy("n2");
             cluster.run(5000 * MS);
@@ -213,24 +187,21 @@ class OperationsTest {
             assertTrue(status.problems()
                     .toString()
                     .contains("whether the directory has a leader, since it does not hear from nodes 1, 2"));
-            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
-                    .text()
-                    .contains("Start another"));
+            var refusal = assertThrows(
+                    SalvageException.class, () -> cluster.salvage("n1", "n2").preview("next"));
+            assertTrue(String.valueOf(refusal.getMessage()).contains("Start another"));
 
             cluster.start("n4");
             cluster.start("n5");
             cluster.run(3000 * MS);
-            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
-                    .ok());
-            cluster.run(5000 * MS);
-            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
-            assertEquals(1, cluster.awaitSettled(3).directory().epoch());
-            assertTrue(ProgramsTest.join(cluster, 2, 0).id() > oldProgram + 1000);
+            cluster.salvageWithout("n1", "n2");
+            assertEquals(3, cluster.awaitSettled(3).directory().nodes().length);
+            assertTrue(ProgramsTest.join(cluster, 2, 0).id() > 0);
         }
     }
 
     @Test
-    void aDirectoryWithNoDataLeftIsRebuiltFromTheNodesMaps() {
+    void aDirectoryWithNoDataLeftIsSalvagedFromTheNodesMaps() {
         try (TestCluster cluster = TestCluster.of(9)) {
             ClusterStatus before = cluster.status();
             List<String> members = Arrays.stream(before.directory().nodes())
@@ -238,13 +209,11 @@ class OperationsTest {
                     .toList();
             members.forEach(cluster::destroy);
             cluster.run(5000 * MS);
-            String asked = cluster.addressOf(cluster.nodes().getFirst().id());
-            TestCluster.Answer answer = cluster.ask(asked, Role.OPERATOR, AdminCommand.RECOVER, "0 force");
-            assertTrue(answer.ok() && answer.text().contains("EMPTY"), answer.text());
+            assertTrue(cluster.salvageWithout(members.toArray(String[]::new)).containsKey(0));
             ClusterStatus after = cluster.status();
-            assertEquals(before.cluster(), after.cluster());
+            assertNotEquals(before.cluster(), after.cluster());
             assertEquals(9, after.shards().size());
-            assertTrue(ProgramsTest.join(cluster, 2, 0).id() > 1000);
+            assertTrue(ProgramsTest.join(cluster, 2, 0).id() > 0);
         }
     }
 }

@@ -49,14 +49,13 @@ class RefilledDiskTest {
 
         forceTheDirectory();
         String dryRun = cluster.command(AdminCommand.RECOVER, "" + SHARD).text();
-        assertTrue(dryRun.contains("That loses nothing, provided that"), dryRun);
+        assertTrue(dryRun.contains("Nothing confirmed can be lost, unless"), dryRun);
         cluster.run(2000 * MS);
         assertEquals(0, member("n1").leader());
         for (int shard = 1; shard <= 3; shard++) force(shard);
         cluster.awaitSettled(3);
         assertTrue(member("n2").appliedIndex() > committed);
         assertEquals(0, member("n2").epoch());
-        assertEquals(0, cluster.status().directory().epoch());
     }
 
     @Test
@@ -65,7 +64,7 @@ class RefilledDiskTest {
         TestCluster.Answer answer = cluster.ask(cluster.coordinator(), Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
         assertTrue(answer.ok(), answer.text());
         assertEquals(
-                List.of(Action.FORCE_WITH_LOSS),
+                List.of(Action.SALVAGE),
                 RemovalPlan.read(Reader.of(answer.bytes())).steps().stream()
                         .filter(step -> step.group() == SHARD)
                         .map(RemovalPlan.Step::action)
@@ -99,7 +98,7 @@ class RefilledDiskTest {
         List<RemovalPlan.Step> steps =
                 RemovalPlan.read(Reader.of(answer.bytes())).steps();
         assertEquals(
-                Collections.nCopies(4, Action.FORCE_WITH_LOSS),
+                Collections.nCopies(4, Action.SALVAGE),
                 steps.stream().map(RemovalPlan.Step::action).toList());
     }
 
@@ -107,7 +106,7 @@ class RefilledDiskTest {
     void norDoesOneWhoseNewestFileIsCutShort() {
         RemovalPlan.Step step = removeANodeBesideALogThatIsCutShort();
         assertTrue(member("n2").lastIndex() < committed && member("n3").lastIndex() < committed);
-        assertEquals(Action.FORCE_WITH_LOSS, step.action());
+        assertEquals(Action.SALVAGE, step.action());
     }
 
     /** A power cut can leave the same bytes, so it restarts unaided, and is trusted again once it has caught up. */
@@ -122,25 +121,26 @@ class RefilledDiskTest {
         cluster.start("n2");
         RemovalPlan.Step step = planToRemoveN1();
         assertTrue(member("n2").whole() && member("n2").lastIndex() < committed);
-        assertEquals(Action.FORCE_WITH_LOSS, step.action());
-        assertTrue(step.text().contains("last write to the disk of node 2"), step.text());
+        assertEquals(Action.SALVAGE, step.action());
+        assertTrue(step.text().contains("last write to the disks of nodes [2]"), step.text());
     }
 
-    /** R8. Its disk does not say that the entry was committed, and the recovery could not have found out. */
     @Test
-    void soTheCopyOfANodeThatComesBackWithThatBatchIsKept() {
+    void soNoWordMakesItGoOnAndTheNodeThatHasThatBatchLosesNothingByComingBack() {
         damageTheLastBatchOfN2();
         cluster.start("n2");
         cluster.start("n3");
         cluster.run(5000 * MS);
-        assertTrue(cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
-                .ok());
-        cluster.run(5000 * MS);
-        force(SHARD);
-        cluster.run(5000 * MS);
+        for (int round = 0; round < 3; round++) {
+            cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "gone 1 force");
+            cluster.run(2000 * MS);
+        }
+        assertEquals(0, member("n2").leader());
+        assertTrue(
+                requireNonNull(cluster.salvage("n1").preview("next")).losses().containsKey(SHARD));
         cluster.start("n1");
-        cluster.run(5000 * MS);
-        assertTrue(member("n1").isLeftOut(), member("n1")::toString);
+        cluster.awaitSettled(3);
+        assertTrue(member("n2").appliedIndex() > committed);
     }
 
     @Test
@@ -151,7 +151,7 @@ class RefilledDiskTest {
         cluster.destroy("n1");
         cluster.kill("n3");
         cluster.start("n3");
-        assertEquals(Action.FORCE, planToRemoveN1().action());
+        assertEquals(Action.EXCUSE, planToRemoveN1().action());
     }
 
     /** Stops every node. Only n1 and n2 had that batch, and the shard has committed an entry of it. */
@@ -233,7 +233,7 @@ class RefilledDiskTest {
                 .orElseThrow();
     }
 
-    /** With two disks lost, only an operator may make it go on, and in a new epoch (H2). */
+    /** With two disks lost, only a salvage can make it go on, and in a new era (H2). */
     @Test
     void aShardDoesNotGoOnByItselfFromADiskThatWasStillBeingRefilled() {
         loseTheLeaderWhileItRefillsADisk();
@@ -241,8 +241,10 @@ class RefilledDiskTest {
         cluster.run(3000 * MS);
         for (String address : TestCluster.SEEDS)
             assertNotEquals(MemberStatus.Role.LEADER, member(address).role());
-        force(SHARD);
-        cluster.await("a leader", () -> member("n2").leader() != 0);
+        assertFalse(cluster.command(AdminCommand.RECOVER, SHARD + " force").ok());
+        assertTrue(cluster.salvageWithout().containsKey(SHARD));
+        cluster.awaitSettled(3);
+        assertEquals(1, cluster.node("n2").map().ancestry().era());
     }
 
     private void loseOneDiskWhileAnotherIsBehind() {

@@ -4,7 +4,6 @@ import static io.driftwood.node.TestCluster.MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import java.util.Arrays;
@@ -30,21 +29,6 @@ class RoomInAnOutageTest {
     @AfterEach
     void close() {
         cluster.close();
-    }
-
-    @Test
-    void whenItIsForcedOn() {
-        kill(trios.get(0).subList(0, 2));
-        kill(trios.get(2).subList(0, 2));
-        cluster.run(5000 * MS);
-        int shard = first.shards().stream()
-                .filter(each -> each.isOn(trios.get(2).getFirst()))
-                .findFirst()
-                .orElseThrow()
-                .id();
-        assertTrue(cluster.command(AdminCommand.RECOVER, shard + " force").ok());
-        cluster.run(5000 * MS);
-        assertEachThatIsLedHasRoom(4);
     }
 
     @Test

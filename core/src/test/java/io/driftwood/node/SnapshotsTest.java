@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
@@ -80,7 +79,9 @@ class SnapshotsTest {
         for (String node : nodes) {
             MemberStatus member = requireNonNull(cluster.node(node).member(group));
             assertEquals(0, member.leader(), member::toString);
-            assertTrue(member.problem().matches(".*(TWO PASTS|was committed).*"), member::toString);
+            assertTrue(
+                    (member.problem() + member.outlook().doubt()).matches(".*(TWO PASTS|was committed).*"),
+                    member::toString);
         }
     }
 
@@ -115,16 +116,10 @@ class SnapshotsTest {
         NODES.forEach(cluster::start);
         cluster.run(5000 * MS);
         assertStopped(shard.id(), members);
-        for (ClusterStatus.Group each : cluster.status().shards()) {
-            if (each.leader() != 0) continue;
-            TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, each.id() + " force");
-            assertTrue(answer.ok() && answer.text().contains("lost"), answer.text());
-        }
+        TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, shard.id() + " force");
+        assertTrue(!answer.ok() && answer.text().contains("driftwood salvage"), answer.text());
+        assertTrue(cluster.salvageWithout().containsKey(shard.id()));
         cluster.awaitSettled(9);
-        assertEquals(
-                1,
-                requireNonNull(cluster.node(members.getFirst()).member(shard.id()))
-                        .epoch());
     }
 
     /** The directory is up, or is starting too. It may take a second to answer. */
@@ -173,13 +168,15 @@ class SnapshotsTest {
         }
     }
 
-    /** The survivor's snapshot is of the very process that the order names, and nothing on it says that it has been obeyed. */
+    /** The survivors' snapshots are from before it, and nothing on them says that the shard has gone on. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3000})
-    void anOrderToForceAShardOnIsNotObeyedAgainByASnapshotFromBeforeIt(int pauseMs) {
-        members.subList(1, 3).forEach(cluster::kill);
+    void aRecoveryWithoutANodeIsNotRepeatedBySnapshotsFromBeforeIt(int pauseMs) {
+        members.forEach(cluster::kill);
+        members.subList(0, 2).forEach(cluster::start);
         cluster.run(5000 * MS);
-        assertTrue(cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+        assertTrue(cluster.command(AdminCommand.RECOVER, "gone " + members.get(2) + " force")
+                .ok());
         cluster.run(10_000 * MS);
         write();
         List<String> later = Arrays.stream(
@@ -193,6 +190,8 @@ class SnapshotsTest {
         for (int start = 0; start < 3; start++) {
             later.forEach(cluster::start);
             cluster.run(5000 * MS);
+            cluster.command(AdminCommand.RECOVER, "gone " + members.get(2) + " force");
+            cluster.run(1000 * MS);
             assertStopped(shard.id(), later);
             later.forEach(cluster::kill);
         }
@@ -201,7 +200,7 @@ class SnapshotsTest {
     /** The later node shares no group with the directory's members. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aClusterThatHasGoneBackStopsWhenItMeetsALaterDisk(boolean forces) {
+    void aClusterThatHasGoneBackStopsWhenItMeetsALaterDisk(boolean salvages) {
         write();
         NODES.forEach(cluster::kill);
         String later = members.getFirst();
@@ -214,63 +213,17 @@ class SnapshotsTest {
         cluster.run(5000 * MS);
         assertStopped(Refs.DIRECTORY, directory);
 
-        if (forces) {
-            TestCluster.Answer answer = cluster.ask(later, Link.Role.OPERATOR, AdminCommand.RECOVER, "0 force");
-            assertTrue(answer.ok(), answer.text());
+        if (salvages) {
+            assertFalse(cluster.ask(later, Link.Role.OPERATOR, AdminCommand.RECOVER, "0 force")
+                    .ok());
+
+            cluster.salvageWithout(later);
         } else {
             NODES.forEach(cluster::kill);
             putBack(List.of(later), snapshots);
             NODES.forEach(cluster::start);
         }
         cluster.run(5000 * MS);
-        assertEquals(forces ? 1 : 0, cluster.status().directory().epoch());
-    }
-
-    @Test
-    @KnownBug("whole-cluster-snapshot")
-    void aShardThatHasGoneBackDoesNotServeWhileTheDirectoryIsDown() {
-        write();
-        directory.forEach(cluster::kill);
-        members.forEach(cluster::kill);
-        putBack(members, snapshots);
-        members.forEach(cluster::start);
-        cluster.run(3000 * MS);
-        assertStopped(shard.id(), members);
-    }
-
-    /** The power fails before the directory's members have saved what they heard. */
-    @Test
-    @KnownBug("whole-cluster-snapshot")
-    void aShardThatHasGoneBackByAMomentStops() {
-        write();
-        cluster.run(3000 * MS);
-        var earlier = snapshots();
-        long before = committedIndex();
-        cluster.command(AdminCommand.COLLECT, "");
-        cluster.await("a commit", () -> committedIndex() > before);
-        NODES.forEach(cluster::kill);
-        putBack(members, earlier);
-        NODES.forEach(cluster::start);
-        cluster.run(5000 * MS);
-        assertStopped(shard.id(), members);
-    }
-
-    private long committedIndex() {
-        return members.stream()
-                .mapToLong(node ->
-                        requireNonNull(cluster.node(node).member(shard.id())).appliedIndex())
-                .max()
-                .orElseThrow();
-    }
-
-    @Test
-    @KnownBug("whole-cluster-snapshot")
-    void aClusterWhoseDisksHaveAllGoneBackSaysSo() {
-        write();
-        NODES.forEach(cluster::kill);
-        putBack(NODES, snapshots);
-        NODES.forEach(cluster::start);
-        cluster.run(10_000 * MS);
-        assertStopped(Refs.DIRECTORY, directory);
+        cluster.awaitSettled(9);
     }
 }

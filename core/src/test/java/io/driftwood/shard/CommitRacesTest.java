@@ -54,17 +54,6 @@ class CommitRacesTest {
     }
 
     @Test
-    void x2NothingIsPostedToABlankThatAForcedRecoveryMayHaveLost() {
-        rig.allocate();
-        rig.forceOtherShard();
-        for (int epoch = 0; epoch <= 1; epoch++) {
-            long blank = Refs.of(OTHER_SHARD, 5, (epoch << Refs.COUNT_BITS) + 1);
-            Reader reply = rig.write(new Writer().code(Op.POST).i64(blank).i64(ObjectLayout.header(0, 0, 0, 0)));
-            assertEquals(epoch == 0 ? Outcome.OUTBOX_FULL : Outcome.OK, Outcome.read(reply));
-        }
-    }
-
-    @Test
     void x3AnAcknowledgementThatOvertakesAnotherDropsNothing() {
         commit(1, OTHER_SHARD);
         commit(2, OTHER_SHARD);

@@ -50,17 +50,6 @@ class RacesTest {
         assertArrayEquals(new long[] {parent}, rig.follower.objects());
     }
 
-    /** The log that it went on from may lack marks which other shards have had acknowledged. */
-    @Test
-    void g7AShardThatWasForcedOnLeavesItsCycleThoughNothingIsWritten() {
-        rig.barrierOn(1);
-        rig.trace(1);
-        rig.epoch++;
-        rig.failOver();
-        rig.settle();
-        assertEquals(Phase.GAVE_UP, rig.poll().phase());
-    }
-
     @Test
     void g1WhatATableLosesPassesThroughTheBarrier() {
         long removed = rig.allocate();

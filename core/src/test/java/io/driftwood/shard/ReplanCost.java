@@ -381,11 +381,6 @@ final class ReplanCost implements Loop {
         }
 
         @Override
-        public int epoch() {
-            return 0;
-        }
-
-        @Override
         public boolean canPropose() {
             return true;
         }

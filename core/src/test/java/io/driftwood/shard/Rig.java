@@ -43,7 +43,6 @@ final class Rig implements AutoCloseable {
     long clockStepNs;
 
     long term = 1;
-    int epoch;
     boolean collects = true;
     boolean isLogStuck;
     ShardObserver leaderObserver = ShardObserver.NONE;
@@ -338,11 +337,6 @@ final class Rig implements AutoCloseable {
         @Override
         public int leaderNode() {
             return 1;
-        }
-
-        @Override
-        public int epoch() {
-            return epoch;
         }
 
         @Override

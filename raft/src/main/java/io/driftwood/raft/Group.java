@@ -12,7 +12,7 @@ public interface Group {
     /** True from {@link StateMachine#startLeading} until {@link StateMachine#stopLeading}. */
     boolean isLeading();
 
-    /** Higher for every new leader, across restarts and forced recoveries too. */
+    /** Higher for every new leader, across restarts too. */
     long term();
 
     /** The node that this member takes for the leader, or 0. */
@@ -22,9 +22,6 @@ public interface Group {
     default int likelyLeaderNode() {
         return leaderNode();
     }
-
-    /** How many times an operator has forced this group on, at the risk of losing its latest entries. At most 15. */
-    int epoch();
 
     /** How far this member's own log is known to be committed. */
     default LogPosition committed() {

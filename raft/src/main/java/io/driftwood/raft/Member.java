@@ -10,6 +10,7 @@ import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.Excuse;
 import io.driftwood.raft.message.IncarnationReplyMessage;
 import io.driftwood.raft.message.InstallSnapshotMessage;
 import io.driftwood.raft.message.RaftHeader;
@@ -17,9 +18,8 @@ import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.RecoveryReportMessage;
-import io.driftwood.raft.message.RecoveryVoteMessage;
 import io.driftwood.raft.recovery.FullRestartRecovery;
-import io.driftwood.raft.recovery.OvertakenCopy;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
@@ -36,7 +36,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private final RaftContext context;
     private final RaftLog log;
     private final Applier applier;
-    private final OvertakenCopy overtaken;
     private Role role;
 
     /** The latest that a node outside the group knows it to have committed (F6). */
@@ -51,8 +50,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** The highest epoch that has been heard of. Nothing is done in an older one. */
     private int fenceEpoch;
 
-    /** An operator's word, which is good until it has a leader. */
-    private boolean isVouchedFor;
+    /** It lapses when this identity ends, or has a leader. */
+    private @Nullable Excuse excuse;
 
     private boolean removed;
 
@@ -61,7 +60,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         shared = new MemberContext(group, context, identity, () -> machines.apply(this));
         log = shared.log();
         applier = shared.applier();
-        overtaken = new OvertakenCopy(log);
         role = new Recovering(shared);
         fenceEpoch = Terms.epoch(log.term());
     }
@@ -71,14 +69,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         fence(next.epoch());
         boolean untouched = isRecovering() && log.isEmpty() && log.term() == 0 && fenceEpoch == 0;
         if (untouched && next.founders().size() >= 2 && next.founders().contains(identity())) found(next.founders());
-        if (next.epoch() > 0 && next.founders().stream().anyMatch(named -> isKeptSince(named, next.epoch())))
-            log.keepForEpoch(next.epoch());
-    }
-
-    /** R4. Whether an order names a process of this disk, which has lost nothing of the order's epoch since. */
-    private boolean isKeptSince(Identity named, int epoch) {
-        if (named.equals(context.process()) && Terms.epoch(log.term()) < epoch) return true;
-        return named.node() == context.node() && context.storage().isIntactSince(named.incarnation());
     }
 
     /** Every founder writes the same first entry, so it is committed from the start. */
@@ -101,9 +91,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void fence(int epoch) {
         if (epoch <= fenceEpoch) return;
         fenceEpoch = epoch;
-        shared.setNodeWithOtherPast(0);
-        overtaken.forgetComparison();
-        if (!isRecovering()) newIncarnation("an operator has begun epoch " + epoch);
+        if (!isRecovering()) newIncarnation("the directory has begun epoch " + epoch);
         recovery = null;
     }
 
@@ -123,9 +111,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     }
 
     private RaftPeer join() {
-        if (role instanceof Recovering recovering) {
-            recovering.enter(fenceEpoch);
-            overtaken.forgetComparison();
+        if (role instanceof Recovering) {
+            log.raiseTerm(Terms.of(fenceEpoch, 0));
             log.keepFor(identity().incarnation());
             become(new Follower(shared, new RaftPeer(shared)));
         }
@@ -143,14 +130,13 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (role instanceof Leader leader) become(new Follower(shared, leader.peer()));
         become(new Recovering(shared));
         recovery = null;
+        excuse = null;
     }
 
     /** R1: an identity that has acknowledged a log keeps it, so this one ends. */
     private void setAsideAsDamaged(String why) {
         newIncarnation("its copy is damaged");
-        context.storage().noteLoss();
-        // R4. It may be the very log that an order was to go on from.
-        if (report().isKeptFor(fenceEpoch)) log.refillFor(List.of(identity().incarnation()));
+
         log.remember(log.committed());
         applier.close();
         log.setAsideAsLost(why, identity().incarnation());
@@ -170,15 +156,13 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** R4. Every identity comes into a group by a report or an incarnation's reply, and both say what it has committed. */
     private void comparePasts(RaftHeader header, LogPosition committed) {
-        boolean isCurrent = committed.configuration().epoch() >= Math.max(fenceEpoch, header.epoch());
-        if (isRecovering()) overtaken.compareWith(committed.configuration());
-        if (!isCurrent || isHalted() || !committed.contradicts(log.committed())) return;
+        if (isHalted() || !committed.contradicts(log.committed())) return;
         shared.setNodeWithOtherPast(header.from().node());
         halt();
     }
 
     void witnessed(LogPosition position, int node) {
-        if (position.configuration().epoch() != fenceEpoch || isHalted()) return;
+        if (isHalted()) return;
         if (position.contradicts(committed())) {
             shared.setNodeWithOtherPast(node);
             halt();
@@ -191,7 +175,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** Neither past can be told to be the wrong one, so it stops, and keeps its copy for an operator to choose. */
     private void halt() {
-        overtaken.noteOtherPast();
         newIncarnation(twoPasts());
     }
 
@@ -222,15 +205,10 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
     }
 
-    @Override
-    public OvertakenCopy overtaken() {
-        return overtaken;
-    }
-
-    void vouch() {
-        if (isVouchedFor || recovery == null || log.isWhole()) return;
-        note("has no whole copy, and an operator says that no other node knows better");
-        isVouchedFor = true;
+    void excuse(long incarnation, Excuse next) {
+        if (incarnation != identity().incarnation() || recovery == null || next.equals(excuse)) return;
+        note("an operator says that no disk is old, and that nodes " + next.gone() + " are gone");
+        excuse = next;
     }
 
     /** Takes any other message. */
@@ -239,13 +217,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         RaftMessageType type = header.type();
         if (type == RaftMessageType.INCARNATION_QUERY || !isAddressee(header)) {
             if (type == RaftMessageType.INCARNATION_QUERY || type == RaftMessageType.APPEND)
-                introduce(header.from(), header.epoch(), header.to());
+                introduce(header.from(), header.to());
         } else if (type == RaftMessageType.INCARNATION_REPLY) {
             IncarnationReplyMessage reply = IncarnationReplyMessage.read(in);
             comparePasts(header, reply.committed());
             if (role instanceof Leader leader) leader.met(header.from(), reply);
         } else if (header.epoch() == fenceEpoch && !isHalted()) {
-            if (overtaken.isKept() && type != RaftMessageType.RECOVERY_VOTE) return;
             receiveInEpoch(header, in);
             if (isHalted()) halt();
         }
@@ -253,16 +230,13 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /**
      * R4. The leader may name whoever answers. So a copy that is not whole is marked on the disk first, or a power cut
-     * would leave a member that looks as if it had lost its disk. Meanwhile the leader goes on asking. So it does
-     * until a copy of an older epoch has been compared with its report (R8).
+     * would leave a member that looks as if it had lost its disk. Meanwhile the leader goes on asking.
      */
-    private void introduce(Identity leader, int epoch, long addressed) {
+    private void introduce(Identity leader, long addressed) {
         Identity marked = identity();
-        if (!overtaken.mayYieldTo(Math.max(fenceEpoch, epoch))) {
-            if (recovery != null) recovery.queriedBy(leader.node());
-        } else if (log.keepFor(marked.incarnation())) {
+        if (log.keepFor(marked.incarnation())) {
             context.storage().whenDurable(log.writtenPosition(), () -> {
-                if (!removed && marked.equals(identity())) introduce(leader, epoch, addressed);
+                if (!removed && marked.equals(identity())) introduce(leader, addressed);
             });
         } else if (log.isWhole() || log.isDurable()) {
             shared.sender().send(leader, new IncarnationReplyMessage(addressed, log.committed()));
@@ -276,8 +250,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void receiveInEpoch(RaftHeader header, Reader in) {
         switch (header.type()) {
             case RECOVERY_VOTE -> {
-                if (role instanceof Recovering recovering)
-                    recovering.vote(header, RecoveryVoteMessage.read(in), overtaken);
+                if (role instanceof Recovering recovering) recovering.vote(header);
             }
             case RECOVERY_VOTE_GRANTED -> {
                 if (recovery != null) recovery.granted(header);
@@ -335,7 +308,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void seekLeader() {
         if (isElected() || followedLeader() != null) {
             recovery = null;
-            isVouchedFor = false;
+            excuse = null;
             return;
         }
         FullRestartRecovery spell = recovery != null ? recovery : shared.newRecovery(this);
@@ -357,12 +330,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
     boolean applyAndCheckpoint() {
-        // A copy that a later epoch has overtaken may be set aside on joining, and is not worth loading before then.
-        boolean isPassing = isRecovering() && epoch() < Terms.epoch(log.term()) && !overtaken.isKept();
+
         // These come first, since the machine may be on the other thread again afterwards.
         if (deferredReview != null && applier.isBetweenEntries()) deferredReview.run();
         boolean tidied = applier.tidy();
-        return (!isElected() && !isPassing && applier.advance(false)) || tidied;
+        return (!isElected() && applier.advance(false)) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {
@@ -424,7 +396,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.possibleMembers(),
                 placement(),
                 isUntouched ? List.of(identity().incarnation()) : log.refillingFor(),
-                isVouchedFor,
+                excuse,
                 log.isEndInDoubt(context.node()));
     }
 
@@ -439,8 +411,9 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         return new MemberStatus(
                 id(),
                 shown,
+                identity().incarnation(),
                 term(),
-                epoch(),
+                log.configuration().epoch(),
                 leaderNode(),
                 Configuration.nodes(log.configuration().members()),
                 Configuration.nodes(log.configuration().voters()),
@@ -451,17 +424,19 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 isFollowing || isLeading(),
                 role instanceof Leader leader && leader.isSettled(),
                 recovery == null ? List.of() : recovery.waitingFor(),
-                recovery == null ? List.of() : recovery.witnesses(),
-                problem(),
-                log.configuration().loss(),
-                recovery == null ? LogPosition.START : committed(),
-                !isRecovering() || overtaken.mayYieldTo(fenceEpoch) ? fenceEpoch : 0);
+                outlook(),
+                problem());
     }
 
-    /** A read that is failing is the node's problem, and no reason to force the group on. */
+    private Outlook outlook() {
+        if (isHalted())
+            return Outlook.mayLose("It has TWO PASTS, one here and one on node " + shared.nodeWithOtherPast() + ".");
+        return recovery == null ? Outlook.NEEDS_NOTHING : recovery.outlook();
+    }
+
+    /** A read that is failing is the node's problem, and not the group's. */
     private String problem() {
         if (isHalted()) return twoPasts();
-        if (overtaken.isKept()) return overtaken.problem();
         String trouble = context.storage().writeTrouble();
         if (trouble != null) return trouble;
         if (applier.isUnloaded() && recovery == null)
@@ -547,11 +522,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     public int likelyLeaderNode() {
         RaftPeer peer = role.peer();
         return leaderNode() != 0 || peer == null ? leaderNode() : peer.timer().candidateNode();
-    }
-
-    @Override
-    public int epoch() {
-        return log.configuration().epoch();
     }
 
     @Override

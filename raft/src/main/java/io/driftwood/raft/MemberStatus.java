@@ -1,8 +1,7 @@
 package io.driftwood.raft;
 
-import io.driftwood.raft.log.LogPosition;
-import io.driftwood.raft.recovery.FullRestartRecovery;
-import io.driftwood.raft.recovery.OvertakenCopy;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
@@ -11,6 +10,8 @@ import java.util.List;
 /**
  * One member's view of its group.
  *
+ * @param incarnation that of its identity
+ * @param epoch that of its log
  * @param leader a node, or 0
  * @param members the nodes of its latest configuration, learners included
  * @param whole its copy is neither empty nor being refilled, so it has all that its node has ever acknowledged
@@ -18,15 +19,13 @@ import java.util.List;
  * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
  * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
- * @param witnesses while it has no leader: nodes of which two synced each committed entry that its log lacks; empty if it can't tell
+ * @param outlook what it would take to go on without those
  * @param problem why it is not working, in words, or empty
- * @param loss what the latest forced recovery may have lost, in words, or empty
- * @param committed while it has no leader: how far its own log is committed. Otherwise the start
- * @param yieldsTo the latest epoch that it knows of, if it has joined that, or its copy may be replaced by one of that (R8). Otherwise 0
  */
 public record MemberStatus(
         int group,
         Role role,
+        long incarnation,
         long term,
         int epoch,
         int leader,
@@ -39,24 +38,10 @@ public record MemberStatus(
         boolean caughtUp,
         boolean settled,
         List<Integer> waitingFor,
-        List<Integer> witnesses,
-        String problem,
-        String loss,
-        LogPosition committed,
-        int yieldsTo) {
-    /** Whether its group waits only to be told that every node is up and no disk is old: see {@link Replication#vouch}. */
-    public boolean awaitsOperatorsWord() {
-        return !witnesses.isEmpty() && problem.contains(FullRestartRecovery.NO_WHOLE_COPY);
-    }
-
-    /** Whether its copy has writes that a forced recovery has left out, and waits to be given up: see {@link Replication#giveUp}. */
-    public boolean isLeftOut() {
-        return problem.startsWith(OvertakenCopy.LEFT_OUT);
-    }
-
-    /** Whether a recovery needs its vote, and would replace such writes. */
-    public boolean withholdsVote() {
-        return isLeftOut() && problem.contains(OvertakenCopy.WITHHOLDS_VOTE);
+        Outlook outlook,
+        String problem) {
+    public Identity identity(int node) {
+        return new Identity(node, incarnation);
     }
 
     public enum Role implements Coded {

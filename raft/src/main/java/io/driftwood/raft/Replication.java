@@ -7,14 +7,13 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
-import io.driftwood.raft.message.GiveUpMessage;
+import io.driftwood.raft.message.Excuse;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
-import io.driftwood.raft.message.RaftMessageBody;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
+import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.RecoveryReportMessage;
-import io.driftwood.raft.message.VouchMessage;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.DiskBudget;
@@ -26,6 +25,8 @@ import io.driftwood.wire.message.TermCheckReplyMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -51,7 +52,6 @@ public final class Replication {
     /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
     private final IntHashSet spent = new IntHashSet();
 
-    private final IntHashSet replaceable = new IntHashSet();
     private final HeaderReader headers = new HeaderReader();
     private final Writer termCheckFrame = new Writer();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
@@ -101,8 +101,6 @@ public final class Replication {
 
     /** F5. Call it before the first turn, if the disk is a copy: no log on it shows all that the node has acknowledged. */
     public void markAsOldCopies() {
-        context.storage().noteLoss();
-        context.storage().noteStart(context.process().incarnation());
         for (Member member : members) {
             RaftLog log = member.log();
             log.refillFor(
@@ -121,7 +119,6 @@ public final class Replication {
         Member member = new Member(group, context, identity, newMachine);
         byGroup.put(group, member);
         members.add(member);
-        if (replaceable.contains(group)) member.overtaken().markAsReplaceable();
         if (avoidsLeading) member.avoidLeading();
         GroupPlacement placement = placements.get(group);
         if (placement != null) member.place(placement);
@@ -161,44 +158,22 @@ public final class Replication {
         if (member != null) member.skipTo(term);
     }
 
-    /**
-     * R4. Gives a process whose member has no whole copy an operator's word that every node is up, and that no disk is
-     * old. The group can then go on in the same epoch. The message may be lost.
-     */
-    public void vouch(int group, Identity process) {
-        if (process.node() == context.node()) vouchHere(group, process);
-        else sendTo(process.node(), group, new VouchMessage(process.incarnation()));
+    /** R4. Gives an operator's word to one identity, here or on another node. The message may be lost. */
+    public void excuse(int group, Identity member, Excuse excuse) {
+        if (member.node() == context.node()) excuseHere(group, member.incarnation(), excuse);
+        else context.sender().send(group, context.process(), member, 0, excuse);
     }
 
-    /** R8. Tells a process that an operator gives up the entries which a forced recovery left out. It may be lost. */
-    public void giveUp(int group, Identity process) {
-        if (process.node() == context.node()) giveUpHere(group, process.incarnation());
-        else sendTo(process.node(), group, new GiveUpMessage(process.incarnation()));
-    }
-
-    private void giveUpHere(int group, long process) {
+    private void excuseHere(int group, long incarnation, Excuse excuse) {
         Member member = byGroup.get(group);
-        if (member == null
-                || process != context.process().incarnation()
-                || !member.overtaken().isKept()) return;
-        member.note("gives up the entries that a forced recovery has left out, on an operator's word");
-        member.overtaken().giveUp();
+        if (member != null) member.excuse(incarnation, excuse);
     }
 
-    /** Says that no copy of this group is worth keeping once a forced recovery has gone on without it. */
-    public void markAsReplaceable(int group) {
-        replaceable.add(group);
-        Member member = byGroup.get(group);
-        if (member != null) member.overtaken().markAsReplaceable();
-    }
-
-    private void sendTo(int node, int group, RaftMessageBody word) {
-        context.sender().send(group, context.process(), new Identity(node, 0), 0, word);
-    }
-
-    private void vouchHere(int group, Identity process) {
-        Member member = byGroup.get(group);
-        if (member != null && process.equals(context.process())) member.vouch();
+    /** How each member here stands, by group. Those that have only a tombstone are among them. */
+    public SortedMap<Integer, RecoveryReport> reports() {
+        SortedMap<Integer, RecoveryReport> reports = new TreeMap<>();
+        for (Member member : members) reports.put(member.id(), member.report());
+        return reports;
     }
 
     /** The latest entry that the copy here has and knows to be committed, or null. */
@@ -247,11 +222,7 @@ public final class Replication {
                 Member member = addressee(group, header, report.placement());
                 if (member != null) member.receiveReport(header, report);
             }
-            case GIVE_UP -> giveUpHere(group, GiveUpMessage.read(body).process());
-            case VOUCH ->
-                vouchHere(
-                        group,
-                        new Identity(context.node(), VouchMessage.read(body).process()));
+            case EXCUSE -> excuseHere(group, header.to(), Excuse.read(body));
             default -> {
                 Member member = addressee(group, header, null);
                 if (member != null) member.receive(header, body);
@@ -259,7 +230,7 @@ public final class Replication {
         }
     }
 
-    /** @param theirs the sender's placement. Whoever would announce a new epoch may itself be the group that is forced on */
+    /** @param theirs the sender's placement. It may be of an epoch that this node has yet to hear of */
     private @Nullable Member addressee(int group, RaftHeader header, @Nullable GroupPlacement theirs) {
         if (theirs != null) {
             GroupPlacement known = placements.get(group);

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * S12. Remembers a start that found the {@link EndRecord} torn, and no batch in the log that it could have named. A power cut
  * leaves that, and then nothing was acknowledged. But so does damage to both files, which takes a batch that was. It is too
- * common to count as a lost disk, so it only keeps an operator from being told that nothing can be lost.
+ * common to count as a lost disk, so it counts only where a group would go on without another disk too.
  */
 final class DoubtedEnd {
     private static final int MAX_KEPT = 16;
@@ -22,11 +22,13 @@ final class DoubtedEnd {
         laterStarts = List.of();
     }
 
-    void noteStart(long incarnation) {
-        if (!isRaised) return;
+    /** Returns whether there is anything new to save. */
+    boolean noteStart(long incarnation) {
+        if (!isRaised || laterStarts.contains(incarnation)) return false;
         laterStarts = Stream.concat(Stream.of(incarnation), laterStarts.stream())
                 .limit(MAX_KEPT)
                 .toList();
+        return true;
     }
 
     boolean standsUnless(LongPredicate hasCaughtUp) {
@@ -34,8 +36,10 @@ final class DoubtedEnd {
     }
 
     /** Nothing at all, unless there has been a doubt. */
-    void encode(Writer out) {
+    byte[] encode() {
+        Writer out = new Writer();
         if (isRaised) out.list(laterStarts, (each, to) -> to.i64(each));
+        return out.toArray();
     }
 
     void decode(Reader in) {

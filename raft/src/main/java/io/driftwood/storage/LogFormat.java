@@ -32,8 +32,8 @@ final class LogFormat {
     /** Its payload is the whole {@link Quarantine}. */
     static final int QUARANTINE = 5;
 
-    /** Its payload is the {@link IntactStarts}. */
-    static final int STARTS = 6;
+    /** Its payload is the {@link DoubtedEnd}. */
+    static final int DOUBT = 6;
 
     private final FileFormat format = new FileFormat();
 

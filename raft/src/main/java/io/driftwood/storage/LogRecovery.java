@@ -73,30 +73,30 @@ final class LogRecovery {
     private final int pageBytes;
     private final SegmentScanner scanner;
     private final Quarantine quarantine;
-    private final IntactStarts starts;
+    private final DoubtedEnd doubtedEnd;
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final TreeMap<Integer, RecoveredGroup> groups = new TreeMap<>();
     private final TreeMap<Integer, String> lost = new TreeMap<>();
     private String gap = "a segment of the log is missing or corrupt";
 
-    private LogRecovery(Disk disk, int pageBytes, Quarantine quarantine, IntactStarts starts) {
-        this.starts = starts;
+    private LogRecovery(Disk disk, int pageBytes, Quarantine quarantine, DoubtedEnd doubtedEnd) {
+        this.doubtedEnd = doubtedEnd;
         this.quarantine = quarantine;
         this.disk = disk;
         this.pageBytes = pageBytes;
         scanner = new SegmentScanner(disk, pageBytes);
     }
 
-    /** It also fills in the quarantine and the starts, as the log last had them. */
+    /** It also fills in the quarantine and the doubt, as the log last had them. */
     static Result of(
             Disk disk,
             List<String> segmentFiles,
             EndRecord end,
             int pageBytes,
             Quarantine quarantine,
-            IntactStarts starts) {
+            DoubtedEnd doubtedEnd) {
         try {
-            return new LogRecovery(disk, pageBytes, quarantine, starts).run(segmentFiles, end.foundCopy());
+            return new LogRecovery(disk, pageBytes, quarantine, doubtedEnd).run(segmentFiles, end.foundCopy());
         } catch (MalformedException e) {
             throw new StorageException("the log passes its checksums but makes no sense: " + e.getMessage(), e);
         }
@@ -197,7 +197,7 @@ final class LogRecovery {
             }
             case LogFormat.DROP -> groups.remove(group);
             case LogFormat.QUARANTINE -> quarantine.decode(payload(buffer, at));
-            case LogFormat.STARTS -> starts.decode(payload(buffer, at));
+            case LogFormat.DOUBT -> doubtedEnd.decode(payload(buffer, at));
             default -> throw new MalformedException("a record is of no known type");
         }
     }

@@ -36,7 +36,7 @@ public final class Storage {
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
     private final SortedMap<Integer, String> lost;
     private final Quarantine quarantine = new Quarantine();
-    private final IntactStarts starts = new IntactStarts();
+    private final DoubtedEnd doubtedEnd = new DoubtedEnd();
     private final FilePool segmentFiles;
     private final NamedRecords records;
     private final CheckpointStore checkpoints;
@@ -79,7 +79,8 @@ public final class Storage {
         List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
 
         end = new EndRecord(budget, loop, health);
-        LogRecovery.Result found = LogRecovery.of(disk, unusedSegments, end, settings.pageBytes(), quarantine, starts);
+        LogRecovery.Result found =
+                LogRecovery.of(disk, unusedSegments, end, settings.pageBytes(), quarantine, doubtedEnd);
         lost = Collections.unmodifiableSortedMap(found.lost());
         // S7. A damaged log may not say which files are whose, so all are kept.
         List<String> all = Stream.concat(unusedSegments.stream(), unusedCheckpoints.stream())
@@ -100,8 +101,7 @@ public final class Storage {
             LOG.error("The newest part of the log is missing, or the record of its end is. This counts as a lost disk");
         long sequence = Math.max(Math.max(noted, end.foundSequence()), found.highestSequence()) + 1;
         log = new SharedLog(budget, loop, segmentFiles, health, end, found, sequence);
-        if (hasLostItsEnd || !lost.isEmpty() || found.unreadable() != null) starts.clear();
-        if (end.mayHaveNamedMoreThan(found.end())) starts.doubtedEnd.raise();
+        if (end.mayHaveNamedMoreThan(found.end())) doubtedEnd.raise();
         budget.leaveRoomFor(log::pendingBytes);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
         scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
@@ -160,7 +160,7 @@ public final class Storage {
      * @param isNamed whether its log has the entry that names a process, and so all that came before that one started
      */
     public boolean isEndInDoubt(LongPredicate isNamed) {
-        return starts.doubtedEnd.standsUnless(isNamed);
+        return doubtedEnd.standsUnless(isNamed);
     }
 
     /** Makes small changes, other than appends, durable all together or not at all. */
@@ -172,20 +172,7 @@ public final class Storage {
 
     /** Call it before anybody hears of the process. */
     public void noteStart(long incarnation) {
-        if (starts.contains(incarnation)) return;
-        starts.add(incarnation);
-        noteStarts();
-    }
-
-    /** Whether that process has run on this disk, and nothing has been lost since it began, unless the disk is an old one. */
-    public boolean isIntactSince(long incarnation) {
-        return starts.contains(incarnation);
-    }
-
-    /** Call it before giving up what can't be read, or if the disk is known to be a copy. */
-    public void noteLoss() {
-        starts.clear();
-        noteStarts();
+        if (doubtedEnd.noteStart(incarnation)) noteDoubt();
     }
 
     public Quarantine quarantine() {
@@ -444,12 +431,12 @@ public final class Storage {
     private void summarise() {
         groups.values().forEach(GroupLog::summarise);
         if (!quarantine.isEmpty()) noteQuarantine();
-        noteStarts();
+        noteDoubt();
     }
 
-    private void noteStarts() {
-        byte[] bytes = starts.encode();
-        log.add(LogFormat.STARTS, 0, 0, 0, 0, bytes, 0, bytes.length);
+    private void noteDoubt() {
+        byte[] bytes = doubtedEnd.encode();
+        log.add(LogFormat.DOUBT, 0, 0, 0, 0, bytes, 0, bytes.length);
     }
 
     private void noteQuarantine() {

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.message.Excuse;
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A few nodes with one group, on one thread and a made-up clock. */
@@ -83,7 +86,7 @@ final class Cluster {
     }
 
     void place(int epoch, int... on) {
-        place(GroupPlacement.of(on, epoch, List.of()));
+        place(new GroupPlacement(Arrays.stream(on).boxed().toList(), epoch, placement.heir(), List.of()));
     }
 
     void isolate(int id) {
@@ -132,8 +135,7 @@ final class Cluster {
     long await(String what, BooleanSupplier condition) {
         long ms = -1;
         for (long waitedMs = 0; ms < 0 && waitedMs < 60_000; waitedMs += OPERATOR_MS) {
-            if (waitedMs > 0 && waitsForALostDisk()) doAsAsked();
-            if (waitedMs > 0 && history.hasLoss()) giveUpWhatIsLeftOut();
+            if (waitedMs > 0 && waitsForALostDisk()) excuse();
             long foundMs = runUntil(OPERATOR_MS - 1, condition);
             if (foundMs >= 0) ms = waitedMs + foundMs;
         }
@@ -159,34 +161,58 @@ final class Cluster {
                         .anyMatch(lostDisks::contains);
     }
 
-    /** Gives its word, if that will do, and half of the time. Otherwise it forces the group on. */
-    private void doAsAsked() {
-        boolean wordWillDo =
-                nodes.stream().map(TestNode::status).anyMatch(status -> status != null && status.awaitsOperatorsWord());
-        if (wordWillDo && random.nextBoolean()) vouch();
-        else forceOn();
+    /** Gives every member an operator's word that no disk is old, and that these nodes are gone. */
+    void excuse(Integer... gone) {
+        var excuse = new Excuse(List.of(gone));
+        for (TestNode node : nodes) {
+            MemberStatus status = node.status();
+            if (status != null)
+                node.deliver(replication -> replication.excuse(GROUP, status.identity(node.id), excuse));
+        }
     }
 
-    void vouch() {
-        for (TestNode node : nodes) node.deliver(replication -> replication.vouch(GROUP, node.process()));
-    }
-
-    /** As an operator, who has no use for what a forced recovery left out. */
-    void giveUpWhatIsLeftOut() {
-        for (TestNode node : nodes) node.deliver(replication -> replication.giveUp(GROUP, node.process()));
-    }
-
-    void forceOn() {
-        forceOn(placement.nodes());
-    }
-
-    /** As the directory does, it names each running process that has no whole copy. */
-    void forceOn(List<Integer> placed) {
-        List<Identity> named = placed.stream()
-                .map(this::node)
-                .map(node -> node.lacksWholeCopy() ? node.process() : new Identity(node.id, 0))
+    /** One round of {@code recover --gone}, in which this stands for the directory too. */
+    void recoverWithout(Integer... gone) {
+        List<TestNode> left = nodes.stream()
+                .filter(node -> node.isUp() && !List.of(gone).contains(node.id))
                 .toList();
-        place(new GroupPlacement(placed, placement.epoch() + 1, named));
+        for (TestNode node : left) {
+            MemberStatus status = node.status();
+            if (status == null || !status.whole() || status.outlook().verdict() != Outlook.Verdict.NEEDS_EPOCH)
+                continue;
+            if (status.epoch() != placement.epoch() || !List.of(gone).containsAll(status.waitingFor())) continue;
+            List<Integer> placed = Stream.concat(Stream.of(node), left.stream())
+                    .distinct()
+                    .limit(3)
+                    .map(each -> each.id)
+                    .toList();
+            place(new GroupPlacement(placed, placement.epoch() + 1, node.id, List.of()));
+        }
+        excuse(gone);
+    }
+
+    /** Repeats that until the group has a leader, and one that lasts. */
+    void awaitLeaderWithout(Integer... gone) {
+        assertTrue(
+                goesOnWithout(gone),
+                () -> "no leader: " + nodes.stream().map(TestNode::status).toList());
+    }
+
+    boolean goesOnWithout(Integer... gone) {
+        for (int round = 0; round < 100 && runUntil(1000, () -> leader() == null) >= 0; round++) {
+            run(100);
+            recoverWithout(gone);
+        }
+        return leader() != null;
+    }
+
+    /** Whether every member that has data says that nothing proves it to have every write. */
+    boolean mayHaveLostWrites() {
+        return leader() == null
+                && nodes.stream()
+                        .map(TestNode::status)
+                        .filter(Objects::nonNull)
+                        .allMatch(status -> status.outlook().verdict() == Outlook.Verdict.MAY_LOSE);
     }
 
     /** Waits until something more is acknowledged, and returns how many milliseconds that took. */

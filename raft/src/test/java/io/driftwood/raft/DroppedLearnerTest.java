@@ -3,10 +3,11 @@ package io.driftwood.raft;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.driftwood.raft.config.GroupPlacement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** R8. A learner is dropped after a forced recovery, when it has only the older epoch's part of the log. */
+/** R8. A learner is dropped in a later epoch, when it has only the older epoch's part of the log. */
 class DroppedLearnerTest {
     @Test
     void itDeletesItsCopy() {
@@ -31,7 +32,8 @@ class DroppedLearnerTest {
         cluster.run(3000);
         cluster.writing = false;
         cluster.run(200);
-        cluster.forceOn(List.of(1, 2, 3));
+        cluster.place(new GroupPlacement(List.of(1, 2, 3), 1, 1, List.of()));
+        cluster.awaitLeaderWithout();
         cluster.await("the new epoch", () -> status(cluster, 1).epoch() == 1 && cluster.isSettled());
         cluster.place(1, 1, 2, 4);
         cluster.await(

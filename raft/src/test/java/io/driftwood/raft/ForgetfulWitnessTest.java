@@ -99,13 +99,15 @@ class ForgetfulWitnessTest {
     }
 
     @Test
-    void twoEmptyDisksAreLostOnesThoughAForcedRecoveryIsNotKnownToHaveBegun() {
+    void twoEmptyDisksAreLostOnesThoughAnEpochIsNotKnownToHaveBegun() {
         cluster.run(500);
         cluster.writing = false;
         cluster.node(3).diskDelayNs = 50_000_000;
         cluster.node(1).diskDelayNs = 50_000_000;
-        cluster.forceOn();
+        cluster.place(new GroupPlacement(List.of(2, 1, 3), 1, 2, List.of()));
         original = cluster.placement;
+        cluster.run(500);
+        cluster.excuse();
         cluster.await("the new epoch", () -> statusOfSecond().epoch() == 1);
         cluster.run(5);
         cluster.writing = true;
@@ -154,7 +156,8 @@ class ForgetfulWitnessTest {
         cluster.node(2).restartWith(cluster.node(2).emptyDisk());
         cluster.nodes.forEach(TestNode::start);
         cluster.jitterNs = 5_000_000;
-        cluster.forceOn();
+        cluster.run(500);
+        cluster.excuse();
         cluster.await("the start of a copy", () -> statusOfSecond().lastIndex() > 0);
         first.crash();
         cluster.run(1000);
@@ -194,7 +197,7 @@ class ForgetfulWitnessTest {
         startAgain(first.emptyDisk(), third.emptyDisk());
         cluster.run(5000);
         assertTrue(cluster.asksForOperator());
-        cluster.forceOn();
+        cluster.excuse();
         cluster.awaitWrite();
         assertFalse(cluster.asksForOperator());
     }

@@ -3,7 +3,6 @@ package io.driftwood.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.raft.config.Terms;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.HashMap;
@@ -12,14 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
 final class History {
-    /** By whether they come after a loss, and by count. */
+    /** By count. */
     private final Map<Long, Long> digests = new HashMap<>();
-
-    /** The one epoch that may begin with a loss. */
-    private int lossEpoch = Integer.MAX_VALUE;
-
-    /** It must keep the earlier entries up to here. */
-    private long kept;
 
     private long leadingTerm;
     long acknowledged;
@@ -49,21 +42,6 @@ final class History {
         digests.clear();
         acknowledged = 0;
         leadingTerm = 0;
-    }
-
-    /** After the first forced recovery, what came later may be lost. */
-    void rewindTo(long count) {
-        rewindTo(count, 1);
-    }
-
-    void rewindTo(long count, int epoch) {
-        lossEpoch = epoch;
-        kept = count;
-        acknowledged = Math.min(acknowledged, count);
-    }
-
-    boolean hasLoss() {
-        return lossEpoch != Integer.MAX_VALUE;
     }
 
     final class Machine implements StateMachine {
@@ -105,9 +83,7 @@ final class History {
             begunBytes = 0;
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
-            // By the term, since a new member may apply what an epoch kept before it has that epoch's configuration.
-            long losses = ++count > kept && Terms.epoch(group.term()) >= lossEpoch ? 1 : 0;
-            long first = digests.computeIfAbsent(losses << 32 | count, _ -> digest);
+            long first = digests.computeIfAbsent(++count, _ -> digest);
             assertEquals(
                     first,
                     digest,

@@ -130,27 +130,6 @@ class KeepingCopiesTest {
     }
 
     @Test
-    void aFencedCopyIsKeptUntilItsMemberHasCaughtUp() {
-        cluster.run(1000);
-        cluster.writing = false;
-        cluster.run(200);
-        cluster.node(1).crash();
-        cluster.node(2).crash();
-        cluster.history.rewindTo(cluster.history.acknowledged);
-        cluster.forceOn(List.of(3, 4, 5));
-        cluster.settle();
-        cluster.place(1, 3, 4, 1);
-        cluster.node(1).start();
-        cluster.await("fencing", () -> keepsOldCopy(1));
-        cluster.isolate(1);
-        cluster.run(5000);
-        assertTrue(keepsOldCopy(1));
-        cluster.cuts.clear();
-        cluster.await("release", () -> !keepsOldCopy(1));
-        assertEquals(1, status(1).epoch());
-    }
-
-    @Test
     void aRemovedMemberKeepsItsCopyUntilItsSuccessorHasOne() {
         cluster.run(1000);
         cluster.isolate(4);

@@ -53,18 +53,19 @@ class NewMemberTest {
     }
 
     @Test
-    void aPowerCutBeforeAForcedRecoveryHasFilledItsNewMembers() {
-        Cluster cluster = new Cluster(1, 5, 3, ReplicationSettings.DEFAULT);
+    void aPowerCutBeforeANewEpochHasFilledItsNewMembers() {
+        Cluster cluster = new Cluster(1, 4, 2, ReplicationSettings.DEFAULT);
         cluster.writing = false;
         cluster.run(500);
         cluster.node(1).crash();
-        cluster.node(2).crash();
-        List<TestNode> left = cluster.nodes.subList(2, 5);
+        List<TestNode> left = cluster.nodes.subList(1, 4);
         for (TestNode node : left) node.diskDelayNs = 20_000_000;
-        cluster.place(new GroupPlacement(
-                List.of(3, 4, 5), 1, left.stream().map(TestNode::process).toList()));
+        cluster.place(new GroupPlacement(List.of(2, 3, 4), 1, 2, List.of()));
+        cluster.run(500);
+        cluster.excuse(1);
         cluster.await(
-                "the new epoch", () -> requireNonNull(cluster.node(3).status()).epoch() == 1);
+                "the new epoch", () -> requireNonNull(cluster.node(2).status()).epoch() == 1);
+        cluster.run(25);
         left.forEach(TestNode::crash);
         left.forEach(TestNode::start);
         cluster.writing = true;

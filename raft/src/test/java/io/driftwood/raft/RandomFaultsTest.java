@@ -33,23 +33,24 @@ class RandomFaultsTest {
         private final Cluster cluster;
         private final int members;
         private final List<MemoryDisk> oldDisks = new ArrayList<>();
-        private final boolean forces;
+        private final boolean losesNodes;
         private final List<TestNode> gone = new ArrayList<>();
         private boolean diskLost;
 
         Run(int seed) {
             members = seed % 4 == 0 ? 5 : 3;
-            forces = seed % 3 == 1;
+            losesNodes = seed % 3 == 1;
             cluster = new Cluster(seed, NODES, members, ReplicationSettings.SMALL);
             for (TestNode node : cluster.nodes) oldDisks.add(node.copyOfDisk());
         }
 
         void run() {
             for (int step = 0; step < 60; step++) {
-                if (forces && step == 25) force();
-                if (step == 35 && forces) welcomeBack();
+                if (losesNodes && (step == 15 || step == 40)) loseNodes();
+                if (losesNodes && (step == 25 || step == 50)) welcomeBack();
                 fault(cluster.node(1 + cluster.random.nextInt(NODES)));
                 gone.forEach(TestNode::crash);
+                if (!gone.isEmpty() && cluster.random.nextBoolean()) cluster.recoverWithout(silent());
                 cluster.run(1 + cluster.random.nextInt(cluster.random.nextBoolean() ? 30 : 900));
             }
             heal();
@@ -89,29 +90,49 @@ class RandomFaultsTest {
             }
         }
 
-        /** A majority goes with writes that the rest lack, and comes back only after the group has been forced on. */
-        private void force() {
+        /**
+         * A minority goes, or one of a group that has shrunk to two. The rest restart, and an operator takes the group on
+         * without them, as often as it takes. No write may be lost.
+         */
+        private void loseNodes() {
             heal();
             cluster.run(1000);
             cluster.settle();
-            List<Integer> placed = cluster.placement.nodes();
-            List<Integer> next = new ArrayList<>(placed.subList(members / 2 + 1, members));
-            cluster.isolate(next.getFirst());
+            if (cluster.random.nextBoolean()) {
+                cluster.place(
+                        cluster.placement.epoch(),
+                        cluster.placement.nodes().getFirst(),
+                        cluster.placement.nodes().getLast());
+                cluster.run(1000);
+                cluster.settle();
+            }
+            List<Integer> placed = new ArrayList<>(cluster.placement.nodes());
+            Collections.shuffle(placed, new Random(cluster.random.nextLong()));
+            cluster.isolate(placed.getLast());
             cluster.run(cluster.random.nextInt(500));
-            long survived = 0;
-            for (int node : next) survived = Math.max(survived, cluster.node(node).durableCount);
-            for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
-            gone.forEach(TestNode::crash);
-            for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);
-            int epoch = cluster.placement.epoch() + 1;
-            cluster.history.rewindTo(survived, epoch);
-            cluster.forceOn(next);
+            for (int node : placed.subList(0, placed.size() / 2)) gone.add(cluster.node(node));
+            for (int node : placed) cluster.node(node).crash();
+        }
+
+        /** The operator is hasty, and names as gone any node that is only down or cut off for now. */
+        private Integer[] silent() {
+            return cluster.nodes.stream()
+                    .filter(node -> !node.isUp() || cluster.cuts.contains(List.of(node.id, node.id)))
+                    .map(node -> node.id)
+                    .toArray(Integer[]::new);
         }
 
         private void welcomeBack() {
             heal();
             gone.forEach(TestNode::crash);
+            // Once a restart has made the five voters four, two are a majority of a configuration that may have
+            // followed.
+            if (gone.size() == 1 || cluster.goesOnWithout(silent()) || !cluster.mayHaveLostWrites()) {
+                cluster.awaitLeaderWithout(silent());
+                cluster.awaitWrite();
+            }
             gone.clear();
+            heal();
             cluster.settle();
         }
 
@@ -134,7 +155,8 @@ class RandomFaultsTest {
             List<Integer> nodes =
                     new ArrayList<>(IntStream.rangeClosed(1, NODES).boxed().toList());
             Collections.shuffle(nodes, new Random(cluster.random.nextLong()));
-            cluster.place(new GroupPlacement(nodes.subList(0, members), cluster.placement.epoch(), List.of()));
+            cluster.place(new GroupPlacement(
+                    nodes.subList(0, members), cluster.placement.epoch(), cluster.placement.heir(), List.of()));
         }
 
         private void heal() {

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.config.GroupPlacement;
-import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.testing.KnownBug;
@@ -239,7 +238,7 @@ class ReplicationTest {
         cluster.node(1).start();
         assertNoWrites();
         assertTrue(cluster.asksForOperator());
-        cluster.forceOn();
+        cluster.excuse();
         assertTrue(cluster.awaitWrite() < 500);
         cluster.settle();
     }
@@ -259,13 +258,13 @@ class ReplicationTest {
             cluster.run(1000);
             cluster.nodes.forEach(node -> node.restartWith(node.id == 2 ? node.emptyDisk() : node.copyOfDisk()));
             assertNoWrites();
-            cluster.vouch();
+            cluster.excuse();
             cluster.settle();
             assertEquals(0, status(1).epoch());
         }
         cluster.nodes.forEach(node -> node.restartWith(node.id < 3 ? node.emptyDisk() : node.copyOfDisk()));
         cluster.run(1000);
-        cluster.vouch();
+        cluster.excuse();
         assertNoWrites();
     }
 
@@ -285,35 +284,32 @@ class ReplicationTest {
         assertNoWrites();
         assertNull(cluster.leader());
 
-        cluster.history.rewindTo(0);
-        List<Identity> named =
-                List.of(cluster.node(1).process(), cluster.node(4).process());
-        cluster.place(new GroupPlacement(List.of(1, 4), 1, named));
-        cluster.awaitWrite();
-        assertTrue(status(1).loss().contains("all that it held"));
+        cluster.excuse();
+        assertNoWrites();
+        assertTrue(cluster.mayHaveLostWrites());
     }
 
     @Test
-    void aForcedRecoveryGoesOnFromTheSurvivorAndFencesTheRest() {
+    void noWordMakesItGoOnFromASurvivorThatMayLackWrites() {
         cluster.run(1000);
         cluster.writing = false;
         cluster.run(200);
         cluster.isolate(3);
-        long survived = cluster.history.acknowledged;
         cluster.writing = true;
         cluster.run(1000);
-        long term = status(1).term();
         cluster.node(1).crash();
         cluster.node(2).crash();
         cluster.cuts.clear();
         assertNoWrites();
 
-        cluster.history.rewindTo(survived);
-        cluster.forceOn(List.of(3, 4, 5));
-        cluster.awaitWrite();
-        cluster.settle();
-        assertTrue(status(3).term() > term && status(4).epoch() == 1);
-        assertTrue(status(4).loss().contains("[1, 2]"), status(4).loss());
+        cluster.excuse(1, 2);
+        assertNoWrites();
+        assertTrue(status(3).outlook().doubt().contains("[1, 2]"), status(3)::toString);
+        cluster.place(new GroupPlacement(List.of(3, 4, 5), 1, 3, List.of()));
+        cluster.run(500);
+        cluster.excuse(1, 2);
+        assertNoWrites();
+        assertTrue(cluster.mayHaveLostWrites());
     }
 
     @Test

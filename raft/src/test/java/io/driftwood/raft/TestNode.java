@@ -21,9 +21,6 @@ final class TestNode {
     long diskDelayNs;
     long turnNs = 10_000;
 
-    /** What it had applied when its disk was last up to date. A member may apply entries that only others have synced. */
-    long durableCount;
-
     private final Cluster cluster;
     private MemoryDisk disk;
     private @Nullable Boot process;
@@ -91,8 +88,7 @@ final class TestNode {
             if (process != this || paused) return;
             boolean more = replication.endTurn();
             storage.flush();
-            History.Machine machine = machine();
-            if (machine != null && storage.durable() >= storage.position()) durableCount = machine.count;
+
             if (more) run(() -> {});
         }
     }
@@ -131,11 +127,6 @@ final class TestNode {
 
     Identity process() {
         return Objects.requireNonNull(process).identity;
-    }
-
-    boolean lacksWholeCopy() {
-        MemberStatus status = status();
-        return process != null && (status == null || !status.whole());
     }
 
     Storage storage() {

@@ -75,28 +75,26 @@ class TwoPastsTest {
     }
 
     @Test
-    void aForcedRecoveryGoesOnFromOnePastAndSetsTheOtherAsideOnlyOnceThatIsGivenUp() {
+    void noWordOrEpochMakesItGoOnFromEither() {
         cluster.node(4).start();
         cluster.run(5000);
-        cluster.place(1, 1, 2, 4);
+        cluster.place(new GroupPlacement(List.of(1, 2, 4), 1, 1, List.of()));
+        cluster.run(500);
+        cluster.excuse(5, 6);
         cluster.run(20_000);
+        assertStopped(1, 2, 3, 4);
+        assertTrue(cluster.mayHaveLostWrites());
         assertFourthIsKept();
-        assertTrue(status(4).withholdsVote());
-
-        cluster.giveUpWhatIsLeftOut();
-        cluster.await(
-                "setting aside", () -> cluster.node(4).storage().quarantine().of(Cluster.GROUP) != null);
-        cluster.writing = true;
-        cluster.settle();
-        cluster.awaitWrite();
     }
 
     /** No member has stopped for the other past, so only what each has committed can tell the two apart. */
     @Test
     void theSameIfTheTwoFirstMeetInTheRecovery() {
         cluster.nodes.forEach(TestNode::crash);
-        cluster.placement = new GroupPlacement(List.of(1, 2, 4), 1, List.of());
+        cluster.placement = new GroupPlacement(List.of(1, 2, 4), 1, 1, List.of());
         for (int node : cluster.placement.nodes()) cluster.node(node).start();
+        cluster.run(500);
+        cluster.excuse(3, 5, 6);
         cluster.run(20_000);
         assertFourthIsKept();
     }
@@ -104,8 +102,8 @@ class TwoPastsTest {
     /** By Raft's order its log is behind the one that the group has gone on from. */
     @Test
     void aCopyOfTheOtherPastIsKeptThoughItsTermIsEarlier() {
-        cluster.place(1, 1, 2, 3);
-        cluster.run(5000);
+        cluster.place(new GroupPlacement(List.of(1, 2, 3), 1, 1, List.of()));
+        cluster.awaitLeaderWithout();
         cluster.settle();
         cluster.node(4).start();
         cluster.place(1, 1, 2, 4);
@@ -114,7 +112,7 @@ class TwoPastsTest {
     }
 
     private void assertFourthIsKept() {
-        assertTrue(status(4).isLeftOut(), status(4)::toString);
+        assertStopped(4);
         assertEquals(0, status(4).epoch());
         assertEquals(lastIndexOfFourth, status(4).lastIndex());
     }

@@ -40,6 +40,10 @@ public final class Endpoints implements AutoCloseable {
         return http.port();
     }
 
+    void starting() {
+        node = null;
+    }
+
     void started(
             Supplier<CompletableFuture<NodeHealth>> health,
             Supplier<CompletableFuture<Metrics.Observation>> observation) {

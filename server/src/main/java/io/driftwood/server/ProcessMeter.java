@@ -16,9 +16,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** What this process has used. */
+/** What this process has used, and the way to its restart. */
 final class ProcessMeter implements HostProcess {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
@@ -27,6 +28,7 @@ final class ProcessMeter implements HostProcess {
     private final FileDisk disk;
     private final MemoryBudget budget;
     private final Supplier<List<HostWarning>> warnings;
+    private final Consumer<Restart> restart;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final Safepoints safepoints = new Safepoints();
@@ -34,8 +36,14 @@ final class ProcessMeter implements HostProcess {
     private long residentAtNs = System.nanoTime();
     private boolean isReading;
 
-    ProcessMeter(EventLoop loop, FileDisk disk, MemoryBudget budget, Supplier<List<HostWarning>> warnings) {
+    ProcessMeter(
+            EventLoop loop,
+            FileDisk disk,
+            MemoryBudget budget,
+            Supplier<List<HostWarning>> warnings,
+            Consumer<Restart> restart) {
         this.warnings = warnings;
+        this.restart = restart;
         this.disk = disk;
         this.budget = budget;
         this.loop = loop;
@@ -94,5 +102,10 @@ final class ProcessMeter implements HostProcess {
         } catch (IOException e) {
             return 0;
         }
+    }
+
+    @Override
+    public void restart(Restart how) {
+        restart.accept(how);
     }
 }

@@ -1,165 +1,91 @@
 package io.driftwood.server;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import io.driftwood.node.ServerNode;
+import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.MemoryPlan;
-import io.driftwood.shard.ShardObserver;
-import io.driftwood.transport.EventLoop;
-import io.driftwood.wire.HostWarning;
-import java.lang.management.ManagementFactory;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One running node. */
+/** One running node. A salvage has it start again within the same process, and each such start is a {@link ServerLife}. */
 public final class Server implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-    private static final int HAND_OVER_SECONDS = 10;
-    private static final int FILE_DESCRIPTORS = 2048;
-
-    private static final long REVIEW_EVERY_NS = 1_000_000_000;
-
-    private final MemoryBudget budget;
-    private final CertificateExpiry expiry;
+    private final ServerSettings settings;
+    private final long budgetBytes;
+    private final List<String> notices;
     private final @Nullable Endpoints endpoints;
-    private final EventLoop loop;
-    private final FileDisk disk;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
-    private @Nullable ServerNode node;
-    private List<String> notices = List.of();
-    private volatile List<HostWarning> warnings = List.of();
+    /** Null between two lives, and once it has been stopped. */
+    private @Nullable ServerLife life;
 
-    private Server(ServerSettings settings, long budgetBytes, @Nullable Endpoints endpoints) {
+    private Server(ServerSettings settings, long budgetBytes, List<String> notices, @Nullable Endpoints endpoints) {
+        this.budgetBytes = budgetBytes;
+        this.notices = notices;
         this.endpoints = endpoints;
-        budget = new MemoryBudget(budgetBytes);
-        expiry = new CertificateExpiry(settings.credentials().expiries(), Instant.now());
-        loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
-                .limitConnections(maxConnections());
-        try {
-            disk = FileDisk.open(settings.data(), loop);
-        } catch (RuntimeException e) {
-            loop.close();
-            throw e;
-        }
+        this.settings = settings;
     }
 
     /** Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. */
     public static Server start(ServerSettings settings) {
-        return new Server(settings, MemoryBudget.DEFAULT_BYTES, null).begin(settings);
+        return new Server(settings, MemoryBudget.DEFAULT_BYTES, List.of(), null).begin();
     }
 
     /** The same, for a node that has its process to itself. It takes over the endpoints, which are answering already. */
     public static Server startAlone(ServerSettings settings, MemoryPlan memory, @Nullable Endpoints endpoints) {
-        var server = new Server(settings, memory.budgetBytes(), endpoints);
-        server.notices = Surroundings.notices(settings.data(), memory);
-        return server.begin(settings);
+        return new Server(settings, memory.budgetBytes(), Surroundings.notices(settings.data(), memory), endpoints)
+                .begin();
     }
 
-    private Server begin(ServerSettings settings) {
-        try {
-            serve(settings);
-        } catch (RuntimeException e) {
-            end(disk.wasSealed());
-            throw e;
-        }
+    private synchronized Server begin() {
+        // The node asks on its own loop, which can't wait for its own end.
+        life = new ServerLife(settings, budgetBytes, notices, endpoints)
+                .begin(settings, how -> Thread.ofPlatform().name("restart").start(() -> restart(how)));
+        var _ = life.stopped().whenComplete((_, thrown) -> {
+            if (thrown != null) stopped.completeExceptionally(thrown);
+        });
         return this;
     }
 
-    /** Logs each warning as it first appears, and keeps them all for the node's reports. */
-    private void review() {
-        List<HostWarning> latest = new ArrayList<>(expiry.warnings(Instant.now()));
-        for (String notice : notices) latest.add(new HostWarning(false, notice));
-        for (HostWarning warning : latest) {
-            if (!warnings.contains(warning)) LOG.warn("{}", warning.text());
+    private synchronized void restart(HostProcess.Restart how) {
+        ServerLife ended = life;
+        if (ended == null) return;
+        life = null;
+        try {
+            ended.makeWay(how);
+            begin();
+        } catch (RuntimeException e) {
+            stopped.completeExceptionally(e);
         }
-        warnings = List.copyOf(latest);
-        loop.schedule(REVIEW_EVERY_NS, this::review);
-    }
-
-    private void serve(ServerSettings settings) {
-        var meter = new ProcessMeter(loop, disk, budget, () -> warnings);
-        loop.start(() -> {
-            review();
-            var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
-            made.recordStart();
-            if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);
-            else made.start();
-            node = made;
-            return made;
-        });
-        if (endpoints != null) endpoints.started(() -> ask(ServerNode::health), () -> ask(this::observe));
-        LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
-    }
-
-    /** M1: peers must not take the descriptors that the disk needs. */
-    private static int maxConnections() {
-        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix))
-            return Integer.MAX_VALUE;
-        long descriptors = unix.getMaxFileDescriptorCount();
-        return Math.clamp(Math.max(descriptors / 2, descriptors - FILE_DESCRIPTORS), 1, Integer.MAX_VALUE);
-    }
-
-    private Metrics.Observation observe(ServerNode running) {
-        return new Metrics.Observation(
-                running.health(),
-                running.localStatus(),
-                running.statusSnapshot(),
-                loop.traffic(),
-                budget.usage(),
-                expiry.left(Instant.now()));
-    }
-
-    private <T> CompletableFuture<T> ask(Function<ServerNode, T> question) {
-        return CompletableFuture.supplyAsync(() -> question.apply(Objects.requireNonNull(node)), loop);
     }
 
     /** Fails if the node has met something that it cannot go on from. It is then silent, and the process should end. */
     public CompletableFuture<Void> stopped() {
-        return loop.stopped();
+        return stopped;
     }
 
     /** Hands over the groups that it leads, so that no call has to wait for an election, and then stops. */
     @Override
     public void close() {
-        var handedOver = new CompletableFuture<Boolean>();
-        loop.execute(() -> Objects.requireNonNull(node).stopGracefully(() -> handedOver.complete(true)));
-        if (!handedOver
-                .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
-                .join()) LOG.warn("stopping without having handed over every group");
-        end(true);
-        LOG.info("stopped");
+        end(ServerLife::close);
     }
 
     /** For tests: returns once the node has stopped doing anything, which lasts until the future completes. */
-    public void pauseUntil(CompletableFuture<?> resumed) {
-        var paused = new CompletableFuture<Boolean>();
-        loop.execute(() -> {
-            paused.complete(true);
-            resumed.join();
-        });
-        CompletableFuture.anyOf(paused, stopped()).join();
+    public synchronized void pauseUntil(CompletableFuture<?> resumed) {
+        ServerLife running = life;
+        if (running != null) running.pauseUntil(resumed);
     }
 
     /** Stops at once, and tells nobody. */
     public void kill() {
-        end(false);
+        end(ServerLife::kill);
     }
 
-    private void end(boolean sealed) {
+    private synchronized void end(Consumer<ServerLife> how) {
+        ServerLife ended = life;
+        life = null;
+        if (ended != null) how.accept(ended);
         if (endpoints != null) endpoints.close();
-
-        loop.close();
-        if (sealed) disk.closeSealed();
-        else disk.close();
-        if (node != null) node.close();
+        stopped.complete(null);
     }
 }

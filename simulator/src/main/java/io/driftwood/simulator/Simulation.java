@@ -209,8 +209,7 @@ public final class Simulation {
         if (world.violation() != null || !fault.strike()) return;
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.nowNs() < endNs && world.violation() == null && !cluster.isRepaired();
-                world.runFor(SECOND)) fault.forceWhatIsStuck();
-        fault.count();
+                world.runFor(SECOND)) fault.recoverWhatIsStuck();
         heal();
     }
 

@@ -4,6 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,7 +15,6 @@ import io.driftwood.client.ExpiredException;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -225,7 +225,7 @@ class ProgramAsWitnessTest {
     /** The recovery can't know that the two disks are old, so it claims to lose nothing, and evicts nobody. */
     @ParameterizedTest
     @ValueSource(ints = {0, 200})
-    void aForcedRecoveryFromSnapshotsDoesNotHideWhatWasUndone(int laterWrites) {
+    void aRecoveryWithoutANodeFromSnapshotsDoesNotHideWhatWasUndone(int laterWrites) {
         AsyncScope old = connect(host);
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
         List<SimulatedDisk> snapshots = snapshots();
@@ -233,7 +233,7 @@ class ProgramAsWitnessTest {
 
         Runnable heal = net.drop(frame -> frame.from() == host);
         putBack(snapshots);
-        forceOnWithout(cluster.machines().getLast());
+        recoverWithout(cluster.machines().getLast());
         allocate(SHARD, laterWrites);
         keepFromTheDirectory();
         heal.run();
@@ -249,7 +249,7 @@ class ProgramAsWitnessTest {
         restartOn(snapshots);
         // It takes the old program's id, so the directory has that among the living.
         connect(net.addHost("new", Link.Role.PROGRAM));
-        forceOnWithout(cluster.machines().getLast());
+        recoverWithout(cluster.machines().getLast());
         heal.run();
         assertExpired(old.getRoot("any"));
     }
@@ -257,7 +257,7 @@ class ProgramAsWitnessTest {
     /** The program sleeps through more recoveries than a lineage remembers, or through none. */
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 0", "2, 0", "2, 4"})
-    void aForcedRecoveryThatLosesNothingExpiresNobody(int gone, int laterCuts) {
+    void aRecoveryWithoutANodeThatLosesNothingExpiresNobody(int gone, int laterCuts) {
         AsyncScope old = connect(host);
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
         cutThePower(cluster.machines());
@@ -265,7 +265,7 @@ class ProgramAsWitnessTest {
 
         Runnable heal = net.drop(frame -> frame.from() == host);
         Machine lost = cluster.machines().get(gone);
-        forceOnWithout(lost);
+        recoverWithout(lost);
         for (int cut = 0; cut < laterCuts; cut++) cutThePower(allBut(lost));
         heal.run();
         world.runFor(5 * SECOND);
@@ -275,35 +275,34 @@ class ProgramAsWitnessTest {
     /** The leaders may be on the node that the program's map no longer lists. */
     @ParameterizedTest
     @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
-    void oneThatSawAForcedRecoveryWhichWasUndoneExpiresAfterItsLease(int gone, boolean reachesDirectory) {
+    void oneThatSawARecoveryWhichWasUndoneIsExpired(int gone, boolean reachesDirectory) {
         AsyncScope old = connect(host, Duration.ofSeconds(30));
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
         List<SimulatedDisk> snapshots = snapshots();
-        forceOnWithout(cluster.machines().get(gone));
+        recoverWithout(cluster.machines().get(gone));
         await(old.setLong(counter, 0, 1));
         world.runFor(SECOND);
 
         if (!reachesDirectory) keepFromTheDirectory();
         restartOn(snapshots);
         if (reachesDirectory) world.runFor(5 * SECOND);
-        assertInstanceOf(RefusedException.class, failureOf(old.getLong(counter, 0)));
         assertExpired(old.getLong(counter, 0));
     }
 
-    /** The shard is in the epoch that the program expects, since it has never met it. */
+    /** The program has never met the shard, which so can't tell that it is of a time that was undone. */
     @Test
-    void aRollCallIsNotGivenUpWhileAGroupSaysThatItIsInAnOlderEpoch() {
+    void aRollCallFindsThatARecoveryWasUndone() {
         AsyncScope old = connect(host);
         List<SimulatedDisk> snapshots = snapshots();
         Runnable mend = net.drop(frame -> frame.from() == host && frame.group() == 2);
-        forceOnWithout(cluster.machines().getLast());
+        recoverWithout(cluster.machines().getLast());
         AsyncScope writer = connect(net.addHost("writer", Link.Role.PROGRAM));
         await(writer.setRoot("lost", await(writer.allocate(SHARD, Draft.of().longs(1)))));
         Ref lost = requireNonNull(await(old.getRoot("lost")));
 
         restartOn(snapshots);
         mend.run();
-        assertInstanceOf(RefusedException.class, failureOf(old.getLong(lost, 0)));
+        assertExpired(old.getLong(lost, 0));
     }
 
     @Test
@@ -370,30 +369,6 @@ class ProgramAsWitnessTest {
         assertExpired(old.getLong(lost, 0));
     }
 
-    /** The loss is of another past than the program's, in which its id is taken. */
-    @Test
-    void norDoesALossInTheDirectory() {
-        List<SimulatedDisk> snapshots = snapshots();
-        AsyncScope old = connect(host);
-        for (int i = 0; i < 30; i++) connect(net.addHost("undone" + i, Link.Role.PROGRAM));
-        world.runFor(SECOND);
-
-        Runnable heal = net.drop(
-                frame -> frame.from() == host || frame.from().toString().startsWith("undone"));
-        restartOn(snapshots);
-        connect(net.addHost("new", Link.Role.PROGRAM));
-        world.runFor(SECOND);
-        Machine survivor = cluster.machines().getFirst();
-        allBut(survivor).forEach(Machine::destroy);
-        cluster.addMachine();
-        world.runFor(5 * SECOND);
-        new SimulatedOperator(cluster, net, random.split()).ask(survivor, AdminCommand.RECOVER, "0 force");
-        world.runFor(5 * SECOND);
-        assertEquals(1, cluster.map().directoryGroup().epoch());
-        heal.run();
-        assertExpired(old.getRoot("any"));
-    }
-
     /** It joined when the seeds had left, so it has their addresses and nothing else of them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -418,22 +393,11 @@ class ProgramAsWitnessTest {
     }
 
     @Test
-    @KnownBug("whole-cluster-snapshot")
-    void aShardDoesNotServeItWhileTheOnlyGroupThatCouldTellIsOutOfReach() {
-        List<SimulatedDisk> snapshots = snapshots();
-        AsyncScope old = connect(host);
-        keepFromTheDirectory();
-        restartOn(snapshots);
-        assertInstanceOf(Throwable.class, failureOf(old.allocate(SHARD, Draft.of())));
-    }
-
-    @Test
-    @KnownBug("whole-cluster-snapshot")
-    void oneThatSawAForcedRecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever() {
+    void oneThatSawARecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever() {
         AsyncScope old = connect(host, Options::neverExpire);
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
         List<SimulatedDisk> snapshots = snapshots();
-        forceOnWithout(cluster.machines().getLast());
+        recoverWithout(cluster.machines().getLast());
         await(old.setLong(counter, 0, 1));
         world.runFor(SECOND);
         restartOn(snapshots);
@@ -447,7 +411,7 @@ class ProgramAsWitnessTest {
         for (int i = 0; i < objects; i++) await(other.allocate(shard, Draft.of().longs(7)));
     }
 
-    private void forceOnWithout(Machine gone) {
+    private void recoverWithout(Machine gone) {
         int node = requireNonNull(cluster.map().nodeAt(gone.host().address())).id();
         gone.crash(true);
         List<Machine> rest = allBut(gone);
@@ -461,8 +425,7 @@ class ProgramAsWitnessTest {
                     "gone " + node + " force");
             world.runFor(4 * SECOND);
         }
-        assertEquals(1, requireNonNull(cluster.map().shard(2)).epoch());
-        assertEquals(0, cluster.map().lost().lastEvicted());
+        assertFalse(requireNonNull(cluster.map().shard(2)).isOn(node));
     }
 
     private List<Machine> allBut(Machine one) {

@@ -43,22 +43,26 @@ class ArchitectureTest {
             Map.entry("shard", "heap gc raft"),
             Map.entry("directory", "founding gc raft routing"),
             Map.entry("founding", "directory raft storage"),
-            Map.entry("node", "founding gc directory raft routing shard storage"),
-            Map.entry("server", "founding directory node raft shard storage transport"),
+            Map.entry("salvage", "directory founding raft storage"),
+            Map.entry("node", "founding gc directory raft routing salvage shard storage"),
+            Map.entry("server", "founding directory node raft shard storage transport salvage"),
+            Map.entry("simulator", "client founding gc directory heap node raft routing shard storage salvage"),
             Map.entry("convert", "founding node raft server shard storage"),
-            Map.entry("simulator", "client founding gc directory heap node raft routing shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("embedded", "client node server transport"),
             Map.entry("spring", "client embedded"),
-            Map.entry("admin", "client server transport"),
+            Map.entry("admin", "client server transport salvage"),
             Map.entry("bench", "admin client freight"),
-            Map.entry("cli", "admin bench client convert directory node server simulator storage torture transport"),
+            Map.entry(
+                    "cli",
+                    "admin bench client convert directory node salvage server simulator storage torture transport"),
             Map.entry("build", ""),
             Map.entry("testing", ""));
 
-    private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
-            + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|node|client\\.internal)\\..*");
+    private static final Pattern PROTOCOL = Pattern.compile(
+            "io\\.driftwood\\."
+                    + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|salvage|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 

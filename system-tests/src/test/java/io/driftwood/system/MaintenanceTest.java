@@ -100,15 +100,14 @@ class MaintenanceTest {
                     "whether the directory has a leader, since it does not hear from nodes 2, 3",
                     "When things fail");
             driftwood.fails("recover 1", "no coordinator answers");
-            driftwood.fails("recover 0 --force", "at least two nodes");
+            driftwood.fails("recover --gone 2,3 --force", "driftwood salvage --cluster NEW-NAME --without 2,3");
+            driftwood.fails("salvage --cluster second --without 2,3", "Start another");
             cluster.addNode();
             cluster.addNode();
-            driftwood.eventuallySucceeds("recover 0", "Nothing has been done yet");
-            for (int group = 0; group <= 3; group++) driftwood.eventuallySucceeds("recover " + group + " --force");
-            driftwood.eventuallySucceeds("forget 2");
-            driftwood.eventuallySucceeds("forget 3");
-            driftwood.fails("collect", "recover --all-started");
-            driftwood.eventuallySucceeds("recover --all-started --force", "Cycles run again");
+            String salvage =
+                    "salvage --cluster second --without 2,3 --add " + cluster.address(4) + "," + cluster.address(5);
+            driftwood.eventuallySucceeds(salvage, "Nothing has been done yet", "--accept-loss 0,1,2,3");
+            driftwood.succeeds(salvage + " --force --accept-loss 0,1,2,3", "The cluster is now 'second'");
             driftwood.eventuallySucceeds("status --check", "3 of 3 nodes up");
             driftwood.succeeds("get kept", "271828");
         }

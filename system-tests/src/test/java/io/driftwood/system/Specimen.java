@@ -21,6 +21,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,10 @@ record Specimen(String name, Map<String, String> values, String bytes) {
         Object make(Type generic, String path) throws ReflectiveOperationException {
             if (generic instanceof ParameterizedType list && list.getRawType() == List.class)
                 return List.of(make(list.getActualTypeArguments()[0], path + "[0]"));
+            if (generic instanceof ParameterizedType map && map.getRawType() == SortedMap.class)
+                return new TreeMap<>(Map.of(
+                        make(map.getActualTypeArguments()[0], path + ".key"),
+                        make(map.getActualTypeArguments()[1], path + ".value")));
             if (!(generic instanceof Class<?> type)) throw new AssertionError("can't make up a " + generic);
             if (type.isRecord()) return makeRecord(type, path.isEmpty() ? "" : path + ".");
             if (type.isSealed() && type.isInterface()) return make(type.getPermittedSubclasses()[0], path);

@@ -34,23 +34,18 @@ public enum AdminCommand {
     DRAIN(true),
     /** {@code NODE}: lets a drained node hold members again. */
     UNDRAIN(true),
-    /**
-     * {@code NODE [force]}: takes a node that holds nothing off the map, or with {@code force} one that holds only copies
-     * which a forced recovery left out. If it is still running, it joins again.
-     */
+    /** {@code NODE}: takes a node that holds nothing off the map. If it is still running, it joins again. */
     FORGET(true),
     /**
-     * {@code SHARD [force]}, where shard 0 is the directory: takes a group that has lost its majority for good on with
-     * the members that are left (R4). Without {@code force} it only says what would be done, and what may be lost.
+     * {@code SHARD [force]}, where shard 0 is the directory: lets a group that waits for an operator because of a lost
+     * disk go on, if it can prove that it has every confirmed write (R4). Without {@code force} it only says what it would do.
      *
-     * <p>{@code gone NODE,NODE... [force [SHARD]]}: answers a {@link RemovalPlan}. With {@code force} it also takes every
-     * step that can be taken now and loses nothing, and that of the one shard, whatever it loses.
-     *
-     * <p>{@code all-started [force]}: no node is left that could bring back a shard, so cycles may run ({@link LostShards}).
-     *
-     * <p>{@code give-up show|force SHARD}: deletes the copies with writes that a forced recovery left out. No other form does.
+     * <p>{@code gone NODE,NODE... [force]}: answers a {@link RemovalPlan}. With {@code force} it also takes every step that
+     * can be taken now, unless some group may have lost writes. Repeat it until the plan is empty.
      */
     RECOVER(true),
+    /** One step of a salvage, for the node that is asked. It is never redirected, and only {@code driftwood salvage} speaks it. */
+    SALVAGE(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
     REFERRERS(true),
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param rootShard the shard that keeps the named roots, or 0 until one has opened
  * @param highestNode the highest id ever given to a node. No id goes to two
  * @param highestShard likewise for shards
- * @param lost the shards that it may lack, since the directory was forced on
  */
 public record ClusterMap(
         long cluster,
@@ -24,7 +23,6 @@ public record ClusterMap(
         int rootShard,
         int highestNode,
         int highestShard,
-        LostShards lost,
         Ancestry ancestry) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
@@ -41,7 +39,6 @@ public record ClusterMap(
                 root,
                 nodes.size(),
                 shards.size(),
-                LostShards.NONE,
                 Ancestry.NONE);
     }
 
@@ -68,15 +65,22 @@ public record ClusterMap(
      * @param nodes those that should have a member; the first should lead, and is the node that its objects are "on"
      * @param open whether programs may use it yet
      * @param limitBytes how much its objects may take on each member
-     * @param epoch how many times an operator has forced it on
-     * @param founders until it is first used in this epoch, the incarnation of each of its nodes that may begin that with
-     *     no whole copy, and 0 for each of the others (R4)
+     * @param epoch how many times it has gone on from its last possible member. Only replication looks at it (R4)
+     * @param heir the node of the latest such member, or 0
+     * @param founders until it opens, the incarnation of each of its nodes that may start it empty (R4)
      * @param fullness by which programs choose where new objects go
      */
     public record ShardEntry(
-            int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders, Fullness fullness) {
+            int id,
+            int[] nodes,
+            boolean open,
+            long limitBytes,
+            int epoch,
+            int heir,
+            long[] founders,
+            Fullness fullness) {
         public ShardEntry(int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders) {
-            this(id, nodes, open, limitBytes, epoch, founders, Fullness.ROOMY);
+            this(id, nodes, open, limitBytes, epoch, 0, founders, Fullness.ROOMY);
         }
 
         public ShardEntry(int id, int[] nodes, boolean open, long limitBytes) {
@@ -95,13 +99,15 @@ public record ClusterMap(
                     .ints(nodes)
                     .bool(open)
                     .i64(limitBytes)
-                    .u8(epoch)
+                    .i32(epoch)
+                    .i32(heir)
                     .longs(founders)
                     .code(fullness);
         }
 
         static ShardEntry read(Reader in) {
-            return new ShardEntry(in.u16(), in.ints(), in.bool(), in.i64(), in.u8(), in.longs(), Fullness.read(in));
+            return new ShardEntry(
+                    in.u16(), in.ints(), in.bool(), in.i64(), in.i32(), in.i32(), in.longs(), Fullness.read(in));
         }
     }
 
@@ -132,12 +138,7 @@ public record ClusterMap(
 
     /** Whether the shard is known to have been dropped before it opened. A higher id only means that this map is old. */
     public boolean hasGivenUp(int id) {
-        return id != Refs.DIRECTORY && id <= highestShard && !lost.includes(id) && shard(id) == null;
-    }
-
-    public ClusterMap withLost(LostShards next) {
-        return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next, ancestry);
+        return id != Refs.DIRECTORY && id <= highestShard && shard(id) == null;
     }
 
     /** Whether the reference names a shard that a founding lost so wholly that no map lists it. */
@@ -150,12 +151,12 @@ public record ClusterMap(
 
     public ClusterMap withAncestry(Ancestry next) {
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost, next);
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next);
     }
 
     public ClusterMap withVersion(long next) {
         return new ClusterMap(
-                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost, ancestry);
+                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
@@ -168,13 +169,11 @@ public record ClusterMap(
                 rootShard,
                 highest,
                 highestShard,
-                lost,
                 ancestry);
     }
 
     public ClusterMap withDirectory(ShardEntry next) {
-        return new ClusterMap(
-                cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, lost, ancestry);
+        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, ancestry);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -187,14 +186,14 @@ public record ClusterMap(
                         .findFirst()
                         .orElse(0);
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, lost, ancestry);
+                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, ancestry);
     }
 
     public void write(Writer out) {
         out.i64(cluster).i64(version).list(nodes, NodeEntry::write);
         directoryGroup.write(out);
         out.list(shards, ShardEntry::write).u16(rootShard);
-        lost.write(out.i32(highestNode).u16(highestShard));
+        out.i32(highestNode).u16(highestShard);
         ancestry.write(out);
     }
 
@@ -208,7 +207,6 @@ public record ClusterMap(
                 in.u16(),
                 in.i32(),
                 in.u16(),
-                LostShards.read(in),
                 Ancestry.read(in));
     }
 }

@@ -110,7 +110,6 @@ public record ClusterStatus(
      * A shard, or the directory.
      *
      * @param leader a node, by its own word or its followers'; or 0 if there is none, or {@link #leaderUnknown}
-     * @param epoch how many times an operator has forced it on
      * @param objects as the member that is furthest on counts them
      * @param nodes those that should have a member; the first should lead
      * @param members one for each of those nodes, and for any other that still has one
@@ -120,7 +119,6 @@ public record ClusterStatus(
             boolean open,
             int leader,
             long term,
-            int epoch,
             long objects,
             long bytes,
             long limitBytes,
@@ -135,7 +133,7 @@ public record ClusterStatus(
         }
 
         void write(Writer out) {
-            out.u16(id).bool(open).i32(leader).i64(term).u8(epoch);
+            out.u16(id).bool(open).i32(leader).i64(term);
             out.i64(objects).i64(bytes).i64(limitBytes).ints(nodes).list(members, Member::write);
         }
 
@@ -145,7 +143,6 @@ public record ClusterStatus(
                     in.bool(),
                     in.i32(),
                     in.i64(),
-                    in.u8(),
                     in.i64(),
                     in.i64(),
                     in.i64(),

@@ -80,8 +80,7 @@ public enum Limit {
     PROGRAMS(10_000, "programs in a cluster"),
     JOIN_RATE(100, "new programs a second with one token"),
     PROGRAM_IDS(Integer.MAX_VALUE, "programs in a cluster's life"),
-    SHARD_NUMBER(Refs.MAX_SHARD, "for a shard's number"),
-    FORCED_RECOVERIES(15, "forced recoveries of a shard");
+    SHARD_NUMBER(Refs.MAX_SHARD, "for a shard's number");
 
     private final int max;
     private final String unit;

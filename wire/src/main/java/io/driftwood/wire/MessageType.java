@@ -27,7 +27,6 @@ public enum MessageType implements Coded {
     FENCE_ACK(45, Sender.NODE),
     COMMITTED(51, Sender.NODE),
     RESTARTED(52, Sender.NODE),
-    OLDER_EPOCH(53, Sender.NODE),
 
     // A program and the directory
     JOIN(13, Sender.ANYONE),

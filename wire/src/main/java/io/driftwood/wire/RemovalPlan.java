@@ -15,16 +15,16 @@ public record RemovalPlan(List<NodeEntry> nodes, List<Step> steps) {
         UNDECIDED(0),
         /** The group has no leader, and an operator must do something else first. */
         BLOCKED(1),
-        /** The group is forced on, and its survivors are known to have all that was committed. */
-        FORCE(2),
-        /** The group is forced on only if an operator accepts that committed entries may be lost. */
-        FORCE_WITH_LOSS(3),
+        /** The members that are left have proved that they have every committed entry, and are told to go on. */
+        EXCUSE(2),
+        /** Nothing proves that, so the cluster can go on only as a new one. */
+        SALVAGE(3),
         /** The group has a leader, which replaces the member (R3). */
         REPLACE(4),
         /** The group has a leader, and there is no node to replace the member. */
         NEEDS_NODE(5),
-        /** The node keeps writes that a forced recovery left out. It is forgotten only if an operator accepts their loss. */
-        GIVE_UP(6);
+        /** The last member of the group has every committed entry, and the directory gives it an epoch and new partners. */
+        NEW_EPOCH(6);
 
         private static final Codes<Action> CODES = Codes.of(Action.class);
 
@@ -49,6 +49,14 @@ public record RemovalPlan(List<NodeEntry> nodes, List<Step> steps) {
         static Step read(Reader in) {
             return new Step(in.u16(), Action.CODES.read(in), in.string());
         }
+    }
+
+    public boolean has(int group, Action action) {
+        return steps.stream().anyMatch(step -> step.group == group && step.action == action);
+    }
+
+    public boolean needsSalvage() {
+        return steps.stream().anyMatch(step -> step.action == Action.SALVAGE);
     }
 
     public void write(Writer out) {

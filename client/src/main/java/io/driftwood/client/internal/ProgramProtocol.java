@@ -120,7 +120,7 @@ public final class ProgramProtocol implements Actor {
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
         admin = new AdminClient(loop, encoder, maps);
 
-        pools = new BlankPools(loop, dispatcher, selector, roots);
+        pools = new BlankPools(loop, dispatcher, roots);
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
@@ -199,7 +199,6 @@ public final class ProgramProtocol implements Actor {
 
     public void readClock() {
         loop.readClock();
-        selector.dropDoubtfulHints();
     }
 
     /** The references in it must be held at this instant. */
@@ -297,7 +296,6 @@ public final class ProgramProtocol implements Actor {
     public void receive(Link from, Reader frame) {
         if (isRunning()) sessions.midTurn();
         else readClock();
-        selector.dropDoubtfulHints(); // First: this may be an old renewal, which has waited out a pause.
         router.receive(from, frame);
     }
 
@@ -306,8 +304,7 @@ public final class ProgramProtocol implements Actor {
             expired(ExpiredMessage.read(frame));
         } else if (type == MessageType.COMMITTED) {
             encoder.seen.saw(group, CommittedMessage.read(frame).milestone());
-        } else if (type == MessageType.OLDER_EPOCH) {
-            if (lease.isShorterThan(sessions.olderEpochs.heardFrom(group))) expired(new ExpiredMessage(id()));
+
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -353,7 +350,6 @@ public final class ProgramProtocol implements Actor {
     private void mapCame(Link from, ClusterMap map) {
         boolean first = maps.isEmpty();
         if (!maps.received(from, map)) return;
-        if (map.lost().evicts(id())) expired(new ExpiredMessage(id()));
         router.update(map);
         selector.update(map);
         onMap.accept(map);

@@ -6,17 +6,14 @@ import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
-import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,7 +108,6 @@ final class AdminCommandHandler {
         }
         String answer = draining
                 ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
-                        + LeftOutCopies.keptOn(node.id(), state.map())
                 : "Node " + node.id() + " will take its share of shards again.";
         edit(request, map -> withDraining(map, node.id(), draining), () -> request.answerText(answer));
     }
@@ -139,105 +135,34 @@ final class AdminCommandHandler {
             return;
         }
         // Checked within the edit, because the map that it is applied to may be newer than the one here.
-        UnaryOperator<ClusterMap> forget = map -> (request.isForced()
-                        ? liveness.isNeeded(id, map)
-                        : !liveness.holdsNothing(id, map))
+        UnaryOperator<ClusterMap> forget = map -> liveness.isNeeded(id, map)
                 ? map
                 : map.withNodes(
                         map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
         edit(request, forget, () -> {
             if (state.map().node(id) == null) request.answerText("Node " + id + " is forgotten.");
-            else if (!liveness.isNeeded(id, state.map()))
-                request.refuse("Node " + id + " is not forgotten." + LeftOutCopies.keptOn(id, state.map()));
             else request.refuse("Node " + id + " still has members. Drain it, or wait until they have been replaced.");
         });
     }
 
     void recover(AdminRequest request) {
         if (request.namesGoneNodes()) remove(request);
-        else if (request.saysAllStarted()) resumeCycles(request);
-        else if (request.givesUpLeftOut()) giveUp(request);
         else recoverShard(request);
-    }
-
-    private void giveUp(AdminRequest request) {
-        String name = request.argument(2);
-        ShardEntry shard = name.matches("\\d{1,9}") ? state.map().shard(Integer.parseInt(name)) : null;
-        if (shard == null) request.refuse("There is no shard '" + name + "'.");
-        else LeftOutCopies.giveUp(shard, liveness, request, process -> host.giveUp(shard.id(), process));
-    }
-
-    private void resumeCycles(AdminRequest request) {
-        if (!state.map().lost().awaited()) {
-            request.answerText("Cycles are not waiting for any node.");
-            return;
-        }
-        List<Integer> heard = state.map().nodes().stream()
-                .map(NodeEntry::id)
-                .filter(liveness::isHeard)
-                .toList();
-        String risk =
-                "The coordinator hears from " + StatusFormat.nodes(heard) + ". If only other nodes have some shard,"
-                        + " and it is not listed, cycles free all that only its objects lead to.";
-        if (!liveness.isComplete()) request.refuse("Not every node has " + AdminCommand.TOO_SOON);
-        else if (!request.isForced())
-            request.answerText("Nothing has been done yet. " + risk + " --force lets them run.");
-        else
-            edit(
-                    request,
-                    map -> map.withLost(map.lost().withAwaited(false)),
-                    () -> request.answerText("Cycles run again. " + risk));
     }
 
     private void remove(AdminRequest request) {
         NodeRemoval removal = NodeRemoval.of(state.map(), liveness, request);
         if (removal == null) return;
         RemovalPlan plan = removal.plan();
-        // Until then a node that is running may only have yet to find this coordinator.
-        if (removal.isForced() && liveness.isComplete()) removal.nodes().forEach(liveness::declareDead);
-        ClusterMap draft = state.map();
-        Map<ShardEntry, ShardEntry> successors = new LinkedHashMap<>();
-        boolean mayLose = false;
-        for (RemovalPlan.Step step : plan.steps()) {
-            ShardEntry shard = draft.shard(step.group());
-            if (shard == null || !removal.forces(step)) continue;
-            LOG.warn("An operator forces a recovery. {}", step.text());
-            // Each is placed in view of the ones before, or all would go to the idlest node.
-            ShardEntry next = ForcedRecovery.successor(draft, shard, liveness);
-            successors.put(shard, next);
-            mayLose |= step.action() == RemovalPlan.Action.FORCE_WITH_LOSS;
-            draft = replaced(draft, shard, next);
-        }
-        if (successors.isEmpty()) request.answer(plan::write);
-        else force(request, successors, mayLose, () -> request.answer(plan::write));
-    }
-
-    /** H5: one map has both the order and the eviction, so no node can follow the one without the other. */
-    private void force(AdminRequest request, Map<ShardEntry, ShardEntry> successors, boolean mayLose, Runnable done) {
-        if (!mayLose) {
-            edit(request, map -> replaced(map, successors), done);
+        if (!removal.isToBeDone(plan)) {
+            request.answer(plan::write);
             return;
         }
-        edit(request, map -> replacedAndEvicted(map, successors), () -> {
-            leases.evictedByMap();
-            done.run();
-        });
-    }
-
-    private ClusterMap replacedAndEvicted(ClusterMap map, Map<ShardEntry, ShardEntry> successors) {
-        ClusterMap next = replaced(map, successors);
-        if (next.shards().equals(map.shards()))
-            return map; // A repeat, which was judged before the first had been committed.
-        // One more than any, so that every such order raises it, and a program that joins can tell that it has the
-        // latest.
-        int last = (int) Math.min(state.programs.highest() + 1L, Limit.PROGRAM_IDS.max());
-        return next.withLost(next.lost().withLastEvicted(last));
-    }
-
-    private static ClusterMap replaced(ClusterMap map, Map<ShardEntry, ShardEntry> successors) {
-        ClusterMap next = map;
-        for (var successor : successors.entrySet()) next = replaced(next, successor.getKey(), successor.getValue());
-        return next;
+        removal.nodes().forEach(liveness::declareDead);
+        removal.carryOut(plan, host::excuse);
+        Map<Integer, ShardEntry> next = removal.placements(plan);
+        if (next.isEmpty()) request.answer(plan::write);
+        else edit(request, map -> removal.replaced(map, next), () -> request.answer(plan::write));
     }
 
     private void recoverShard(AdminRequest request) {
@@ -250,22 +175,7 @@ final class AdminCommandHandler {
             request.refuse("There is no shard '" + request.argument(0) + "'.");
             return;
         }
-        if (OperatorsWord.answer(state.map(), shard, liveness, request, process -> host.vouch(shard.id(), process)))
-            return;
-        ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);
-        if (plan == null) return;
-        LOG.warn("An operator forces a recovery. {}", plan.explanation());
-        force(request, Map.of(shard, plan.group()), plan.evicts(), () -> request.answerText(plan.explanation()));
-    }
-
-    private static ClusterMap replaced(ClusterMap map, ShardEntry before, ShardEntry after) {
-        for (int node : after.nodes()) {
-            if (map.node(node) == null) return map;
-        }
-        List<ShardEntry> shards = map.shards().stream()
-                .map(shard -> shard.id() == before.id() && shard.epoch() == before.epoch() ? after : shard)
-                .toList();
-        return map.withShards(shards, map.highestShard());
+        NodeRemoval.recoverGroup(state.map(), shard, liveness, request, host::excuse);
     }
 
     private @Nullable NodeEntry find(AdminRequest request) {

@@ -10,7 +10,6 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.status.CycleProgress;
-import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.directory.status.StatusService;
 import io.driftwood.directory.status.StatusSnapshot;
 import io.driftwood.founding.FoundingDriver;
@@ -59,14 +58,15 @@ public final class Coordinator {
     private final AdminCommandHandler commands;
     private final StatusService statusService;
     private final FoundingDriver founding;
-    private final ProgramSkips skips = new ProgramSkips();
     private @Nullable GcCoordinator gcCoordinator;
     private List<Shortage> shortages = List.of();
     private long nextDiagnosisNs;
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
+    private int skippedTo;
     private boolean adopting;
+    private boolean hasGoneBack;
     private boolean stopped;
 
     Coordinator(Group group, DirectoryState state, DirectoryHost host) {
@@ -126,8 +126,7 @@ public final class Coordinator {
     private void begin() {
         if (adopting) return;
         ClusterIdentity known = host.identity();
-        // A forced recovery has reached this member and not yet this node's map, or the other way round.
-        if (known.map().directoryGroup().epoch() != group.epoch()) return;
+
         if (known.isNone()) {
             clock.start(); // A new cluster has no node or program to misjudge.
             ClusterIdentity first = host.draftIdentity();
@@ -135,7 +134,12 @@ public final class Coordinator {
         } else if (state.identity().isNone() && known.map().ancestry().isFounding()) {
             adopt(known);
         } else if (known.map().version() > state.map().version()) {
-            adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map(), state.map())));
+            // F6. Its log has gone back in time, and may not list every shard. A cycle would free what only those lead
+            // to.
+            if (!hasGoneBack)
+                LOG.error(
+                        "The directory has GONE BACK IN TIME: a node has a later map than its log. It does not serve. See 'Two pasts' in docs/operations.md");
+            hasGoneBack = true;
         } else {
             serve();
         }
@@ -143,11 +147,7 @@ public final class Coordinator {
 
     private void adopt(ClusterIdentity identity) {
         adopting = true;
-        int epoch = identity.map().directoryGroup().epoch();
-        if (epoch > state.map().directoryGroup().epoch()) {
-            int first = DirectoryState.drawProgramOffset(epoch, host.loop().random());
-            proposals.commit(new DirectoryRecord.SkipPrograms(first), () -> {});
-        }
+
         proposals.commit(new DirectoryRecord.AdoptCluster(identity), this::serve);
     }
 
@@ -217,13 +217,9 @@ public final class Coordinator {
             case STATUS, NODE_STATUS, PROGRAMS -> statusService.handle(request);
             case COLLECT -> {
                 gc().hurry();
-                if (state.map().lost().awaited()) request.refuse(StatusFormat.CYCLES_AWAIT_NODES);
-                else if (LeftOutCopies.mayExist(state.map(), liveness))
-                    request.refuse(
-                            "No cycle runs while a node has a copy that a forced recovery went on without. See the status.");
-                else
-                    request.answerText("A cycle will start soon. The latest to begin was number "
-                            + state.cycles().begun() + ".");
+
+                request.answerText("A cycle will start soon. The latest to begin was number "
+                        + state.cycles().begun() + ".");
             }
             case FOUNDING -> request.answer(founding.report()::write);
             case EVICT -> commands.evict(request);
@@ -232,7 +228,7 @@ public final class Coordinator {
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
-            case USED_TYPES -> request.refuse("That is a question for each node.");
+            case USED_TYPES, SALVAGE -> request.refuse("That is a question for each node.");
             case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
         }
     }
@@ -251,11 +247,7 @@ public final class Coordinator {
                 state.cycles(),
                 cycle(),
                 new CycleProgress(
-                        state.boundary(),
-                        lastCompleted,
-                        unfinished,
-                        (clock.getAsLong() - completedAtNs) / 1_000_000,
-                        editor.mayLackShards()),
+                        state.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
                 shortages,
                 leases.list(),
                 leases.hasFullToken());
@@ -284,21 +276,16 @@ public final class Coordinator {
         }
 
         @Override
-        public boolean mayLackShards() {
-            return editor.mayLackShards();
-        }
-
-        @Override
         public ExpiredPrograms programs() {
             return state.programs.fence();
         }
 
         @Override
         public void skipPrograms(int highestSeen) {
-            int next = skips.past(highestSeen, state, host.loop().nanoTime());
-            if (next == 0) return;
+            if (highestSeen <= Math.max(skippedTo, state.programs.highest())) return;
+            skippedTo = ExpiredPrograms.pastLostIds(highestSeen);
             LOG.warn("A shard knows of programs up to {}, which a lost entry admitted. They are expired", highestSeen);
-            proposals.commit(new DirectoryRecord.SkipPrograms(next), () -> {});
+            proposals.commit(new DirectoryRecord.SkipPrograms(skippedTo), () -> {});
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.message.Excuse;
 import io.driftwood.wire.Routes;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,8 @@ public interface DirectoryHost {
     /** Tells every node of the latest map, and that this one coordinates. */
     void announce(long term);
 
-    /** R4: see {@link io.driftwood.raft.Replication#vouch}. */
-    void vouch(int group, Identity process);
-
-    /** R8: see {@link io.driftwood.raft.Replication#giveUp}. */
-    void giveUp(int group, Identity process);
+    /** R4: see {@link io.driftwood.raft.Replication#excuse}. */
+    void excuse(int group, Identity member, Excuse excuse);
 
     long keyOf(int program);
 

@@ -155,8 +155,7 @@ final class LeaseManager {
                         program.lease().minMs(),
                         state.boundary(),
                         sealedFence(),
-                        proposals.committed(),
-                        state.map().lost().lastEvicted()));
+                        proposals.committed()));
     }
 
     private byte[] sealedFence() {
@@ -243,12 +242,6 @@ final class LeaseManager {
             if (lease.holdsMessages) fence(_ -> {});
             lease.ended.run();
         });
-    }
-
-    /** H5: the map has expired some. Each is told when it next speaks to any node that has the map. */
-    void evictedByMap() {
-        leases.entrySet().removeIf(lease -> state.map().lost().evicts(lease.getKey()) && !lease.getValue().ending);
-        fence(_ -> {});
     }
 
     /** T5: tells every shard who has expired, and then gives those that have not logged that in good time. */

@@ -48,7 +48,6 @@ final class MapEditor {
     private final Loop loop;
     private final LongSupplier clockNs;
     private final Runnable changed;
-    private final StrayShards strays;
     private final List<Edit> edits = new ArrayList<>();
     private final Map<String, NodeEntry> applicants = new LinkedHashMap<>();
     private final Map<String, NodeEntry> byAddress = new HashMap<>();
@@ -76,7 +75,6 @@ final class MapEditor {
         this.loop = loop;
         this.clockNs = clockNs;
         this.changed = changed;
-        strays = new StrayShards(liveness, clockNs, settings.graceNs() / 3);
     }
 
     /** Call when the state has a new map. */
@@ -84,20 +82,12 @@ final class MapEditor {
         byAddress.clear();
         for (NodeEntry node : state.map().nodes()) byAddress.put(node.address(), node);
         liveness.track(state.map());
-        strays.track(state.map());
         changed.run();
     }
 
     /** Takes a node's heartbeat. */
     void heard(NodeReport report) {
-        if (!admit(report.node())) return;
-        liveness.record(report);
-        strays.heard(report);
-    }
-
-    /** Whether there is a shard that the map does not list, or a past of one that a cycle would not see; or may be. */
-    boolean mayLackShards() {
-        return state.map().lost().awaited() || !strays.isEmpty() || LeftOutCopies.mayExist(state.map(), liveness);
+        if (admit(report.node())) liveness.record(report);
     }
 
     /** The task runs once a map with the edit is committed, or the edit has turned out to change nothing. */
@@ -133,9 +123,8 @@ final class MapEditor {
         List<Edit> batch = List.copyOf(edits);
         committing = isEditing();
         edits.clear();
-        ClusterMap edited = strays.listIn(admitApplicants(now));
+        ClusterMap edited = admitApplicants(now);
         for (Edit edit : batch) edited = edit.change.apply(edited);
-        edited = LeftOutCopies.listIn(edited, liveness);
         liveness.detectMassSilence(edited);
         PlanningTask plan = new PlanningTask(state.map(), edited, liveness.snapshot(), isCalm(now));
         planning = true;
@@ -237,7 +226,7 @@ final class MapEditor {
     }
 
     boolean isEditing() {
-        return committing || !edits.isEmpty() || !applicants.isEmpty() || !strays.isEmpty();
+        return committing || !edits.isEmpty() || !applicants.isEmpty();
     }
 
     private ClusterMap admitApplicants(long now) {

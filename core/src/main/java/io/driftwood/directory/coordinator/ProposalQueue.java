@@ -54,6 +54,6 @@ final class ProposalQueue {
 
     Milestone committed() {
         LogPosition committed = group.committed();
-        return new Milestone(committed.epoch(), committed.past(), committed.index());
+        return new Milestone(committed.past(), committed.index());
     }
 }

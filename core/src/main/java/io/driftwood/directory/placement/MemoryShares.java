@@ -122,7 +122,7 @@ final class MemoryShares {
     }
 
     /**
-     * A repair or a forced recovery can put a member on a node whose memory has all been given to shards that are down. Unless those
+     * A repair or a recovery can put a member on a node whose memory has all been given to shards that are down. Unless those
      * give some back, its shard has no room until they return.
      */
     private static boolean mustShare(GroupModel shard) {

@@ -9,7 +9,6 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Fullness;
-import io.driftwood.wire.LostShards.LeftOutCopy;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +33,6 @@ final class PlacementModel {
         final List<GroupModel> shards = new ArrayList<>(REPLICATION_FACTOR + 1);
         /** The shards that are leaving it, and take its memory until they have. */
         final List<GroupModel> outgoing = new ArrayList<>(0);
-        /** R8. The shards of which it keeps a copy that a forced recovery left out. */
-        private final List<Integer> leftOut = new ArrayList<>(0);
         /** How many of its shards it should lead. */
         int homes;
         /** How many groups are being copied to it. */
@@ -73,12 +70,7 @@ final class PlacementModel {
 
         /** It has none while a left-out copy is in the member's place. */
         boolean hasRoomFor(GroupModel group) {
-            if (keepsLeftOutCopyOf(group.id)) return false;
             return group.bytes == 0 || freeBytes() >= group.bytes;
-        }
-
-        boolean keepsLeftOutCopyOf(int shard) {
-            return leftOut.contains(shard);
         }
 
         long memoryBytes() {
@@ -151,6 +143,7 @@ final class PlacementModel {
 
         Fullness fullness = Fullness.ROOMY;
         int epoch;
+        int heir;
         long bytes;
         long requestsPerSecond;
         long limitBytes;
@@ -233,7 +226,7 @@ final class PlacementModel {
             for (int i = 0; i < ids.length; i++) ids[i] = members.get(i).id();
             if (fresh)
                 founders = members.stream().mapToLong(node -> node.incarnation).toArray();
-            return new ShardEntry(id, ids, open, limitBytes, epoch, founders, fullness);
+            return new ShardEntry(id, ids, open, limitBytes, epoch, heir, founders, fullness);
         }
     }
 
@@ -261,10 +254,7 @@ final class PlacementModel {
             node.host.usableNodes++;
             node.host.usableBytes += node.memoryBytes();
         }
-        for (LeftOutCopy copy : map.lost().leftOut()) {
-            NodeModel keeper = byId.get(copy.node());
-            if (keeper != null) keeper.leftOut.add(copy.shard());
-        }
+
         directory = load(map.directoryGroup(), byId, seen);
         for (ShardEntry entry : map.shards()) shards.add(load(entry, byId, seen));
     }
@@ -275,13 +265,14 @@ final class PlacementModel {
         group.open = entry.open();
         group.leaderless = group.isUnheard() && seen.isLeaderless(entry);
         group.epoch = entry.epoch();
+        group.heir = entry.heir();
         group.bytes = seen.bytes(entry.id());
         group.requestsPerSecond = seen.requestsPerSecond(entry.id());
         group.limitBytes = entry.limitBytes();
         group.reachBytes = Math.max(group.bytes, Math.max(entry.limitBytes(), seen.limitBytes(entry)));
         group.fullness = entry.fullness();
         // R4: founders that stayed named once the group is in use could take a lost disk for a new one.
-        if (!group.open || !group.isLed()) group.founders = entry.founders();
+        if (!group.open) group.founders = entry.founders();
         for (int node : entry.nodes()) add(group, Objects.requireNonNull(byId.get(node)));
         for (int voter : group.voters) {
             NodeModel node = byId.get(voter);
@@ -363,7 +354,7 @@ final class PlacementModel {
 
     /** None while lost maps may yet turn up, since nobody knows which ids they gave out. */
     boolean hasShardIds() {
-        return highestShard < Refs.MAX_SHARD && !base.lost().awaited();
+        return highestShard < Refs.MAX_SHARD;
     }
 
     GroupModel newShard(NodeModel home) {

@@ -88,18 +88,17 @@ public final class PlacementPlanner {
                         node.liveness == Liveness.UP && !group.members.contains(node) && node.hasRoomFor(group));
     }
 
-    /** The nodes for a group that is forced on: every survivor, so that it can compare their logs, and others to make three. */
-    public static int[] placeRecovered(ClusterMap map, int group, List<Integer> survivors, NodeObservations seen) {
+    /** The nodes for a group that goes on from its last member: that one's, and others to make three. */
+    public static int[] placeRecovered(ClusterMap map, int heir, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
         List<NodeModel> chosen = new ArrayList<>();
-        for (int survivor : survivors)
-            model.nodes.stream().filter(node -> node.id() == survivor).forEach(chosen::add);
+        model.nodes.stream().filter(node -> node.id() == heir).forEach(chosen::add);
         Comparator<NodeModel> best = Comparator.<NodeModel, Boolean>comparing(
                         node -> chosen.stream().anyMatch(other -> other.host == node.host))
                 .thenComparingInt(NodeModel::load);
         while (chosen.size() < REPLICATION_FACTOR) {
             NodeModel next = model.usable.stream()
-                    .filter(node -> !chosen.contains(node) && !node.keepsLeftOutCopyOf(group))
+                    .filter(node -> !chosen.contains(node))
                     .min(best)
                     .orElse(null);
             if (next == null) break;
@@ -138,8 +137,7 @@ public final class PlacementPlanner {
         // Without a leader the group can't change its members, and naming others would only hide where its data is.
         if (!group.open || !group.isLed() || steps == 0) return null;
         NodeModel leaving = first(group, node -> node.liveness == Liveness.DEAD);
-        // It may have been placed there before the node had compared its copy.
-        if (leaving == null) leaving = first(group, node -> node.keepsLeftOutCopyOf(group.id) && !group.votes(node));
+
         if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
         if (leaving == null) return null;
         NodeModel target = bestTarget(model, group, leaving);
@@ -239,7 +237,7 @@ public final class PlacementPlanner {
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
         boolean isCrowded = 2 * directory.mostOnOneHost() >= size && model.usableHosts() >= REPLICATION_FACTOR;
-        // A forced recovery takes every survivor, former members too.
+        // The data that a cluster is founded on may list more members than a group should have.
         if (size > DIRECTORY_MEMBERS || (size > wanted && isCrowded)) model.remove(directory, directory.mostCrowded());
         if (size >= wanted) return;
         NodeModel target = model.usable.stream()
@@ -250,7 +248,7 @@ public final class PlacementPlanner {
         model.add(directory, target);
     }
 
-    /** A forced recovery takes every survivor and whatever nodes there are, which may not come to three. */
+    /** A recovery or a founding makes do with whatever nodes there are, which may not come to three. */
     private void resize(GroupModel shard) {
         if (shard.members.size() == REPLICATION_FACTOR || !shard.isAtRest()) return;
         if (shard.members.size() > REPLICATION_FACTOR) {

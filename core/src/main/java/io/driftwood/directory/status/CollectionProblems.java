@@ -71,7 +71,7 @@ final class CollectionProblems {
             problems.add("No cycle has been completed for " + StatusFormat.duration(progress.sinceMs()) + ", though "
                     + progress.unfinished() + " have begun, so garbage that spans shards is not being freed."
                     + (absent.isEmpty() ? "" : " The latest began without " + absent + "."));
-        } else if (!absent.isEmpty() && !progress.isHeldUp()) { // Only a cycle that begins renews the boundary.
+        } else if (!absent.isEmpty()) { // Only a cycle that begins renews the boundary.
             say(
                     boundary.absentShards().length > 0
                             || among(boundary.absentPrograms()).anyMatch(this::doesHarm),

@@ -9,9 +9,7 @@ import io.driftwood.wire.OutageBoundary;
  * @param lastCompleted the latest that this coordinator has completed, or 0
  * @param unfinished how many it has begun since, the one under way included
  * @param sinceMs how long ago that was, or how long it has been the coordinator
- * @param isHeldUp whether none may begin, since there may be a shard or a copy that it would not see
  */
-public record CycleProgress(
-        OutageBoundary boundary, long lastCompleted, long unfinished, long sinceMs, boolean isHeldUp) {
-    static final CycleProgress NONE = new CycleProgress(OutageBoundary.NONE, 0, 0, 0, false);
+public record CycleProgress(OutageBoundary boundary, long lastCompleted, long unfinished, long sinceMs) {
+    static final CycleProgress NONE = new CycleProgress(OutageBoundary.NONE, 0, 0, 0);
 }

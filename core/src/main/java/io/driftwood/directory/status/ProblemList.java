@@ -16,7 +16,6 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.DiskStats;
-import io.driftwood.wire.LostShards.LeftOutCopy;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +32,7 @@ import java.util.stream.Collectors;
 /**
  * Says what is wrong, in plain words. Silence shows only that a node is not heard here: it may be serving everybody
  * else. So a sentence rests on what some node has reported, or else says who has not heard from whom; and {@code
- * recover}, which can lose data, is named only for a group that is known to have no leader.
+ * recover} is named only for a group that is known to have no leader.
  */
 final class ProblemList {
     private static final int MAX_PROBLEMS = 60;
@@ -74,8 +73,6 @@ final class ProblemList {
     void ofPlacement(List<ClusterStatus.Node> nodes, ClusterStatus.Group directory, List<ClusterStatus.Group> shards) {
         List<ClusterStatus.Group> groups = new ArrayList<>(List.of(directory));
         shards.stream().filter(ClusterStatus.Group::open).forEach(groups::add);
-        if (map.lost().awaited()) add(StatusFormat.CYCLES_AWAIT_NODES);
-        groups.forEach(this::ofLeftOut);
         if (map.ancestry().isFounding()) add(StatusFormat.BEING_FOUNDED);
         if (map.rootShard() == 0) add("No shard has opened yet.");
         groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
@@ -103,21 +100,6 @@ final class ProblemList {
         if (full.length > 0)
             add("Memory is nearly or quite full on " + StatusFormat.list("shard", full)
                     + ". Some of it may be garbage that waits for a cycle.");
-    }
-
-    /** Also while the node is silent, since cycles go on waiting. */
-    private void ofLeftOut(ClusterStatus.Group group) {
-        for (MemberReport member : liveness.members(group.id())) {
-            if (member.status().isLeftOut())
-                add("Shard " + group.id() + " on node " + member.node() + ": "
-                        + member.status().problem());
-        }
-        for (LeftOutCopy copy : map.lost().leftOut()) {
-            if (copy.shard() == group.id() && !liveness.isHeard(copy.node()))
-                add("No cycle runs: node " + copy.node() + ", which is silent, has writes to shard " + copy.shard()
-                        + " that a forced recovery left out. Start it, or give them up with 'driftwood recover --gone "
-                        + copy.node() + "'.");
-        }
     }
 
     private void ofLeaderless(ClusterStatus.Group group) {
@@ -206,7 +188,7 @@ final class ProblemList {
         if (led.length > 0)
             return " Other nodes say that it still leads " + StatusFormat.list("shard", led)
                     + ", so look at the link between the two.";
-        if (node.state() == NodeState.DEAD && liveness.holdsNothing(node.id(), map))
+        if (node.state() == NodeState.DEAD && !liveness.isNeeded(node.id(), map))
             return " No group needs it now. If it is gone for good, 'driftwood forget " + node.id() + "' unlists it.";
         return "";
     }
@@ -236,7 +218,6 @@ final class ProblemList {
             NodeReport report = liveness.report(member.node());
             String problem = member.status().problem();
             if (problem.isEmpty()
-                    || member.status().isLeftOut()
                     || report == null
                     || !report.diskProblem().isEmpty()
                     || !liveness.isHeard(member.node())) continue;

@@ -150,7 +150,7 @@ public final class StatusBuilder {
     private ClusterStatus.Node node(NodeEntry node) {
         int id = node.id();
         NodeState state;
-        if (node.draining() && liveness.holdsNothing(id, map)) state = NodeState.DRAINED;
+        if (node.draining() && !liveness.isNeeded(id, map)) state = NodeState.DRAINED;
         else if (liveness.isHeard(id)) state = node.draining() ? NodeState.DRAINING : NodeState.UP;
         else state = liveness.stateOf(id) == Liveness.DEAD ? NodeState.DEAD : NodeState.SILENT;
         NodeReport report = liveness.report(id);
@@ -202,7 +202,6 @@ public final class StatusBuilder {
                 group.open(),
                 liveness.leaderNode(group),
                 members.stream().mapToLong(ClusterStatus.Member::term).max().orElse(0),
-                group.epoch(),
                 stats.objects(),
                 stats.bytes(),
                 group.limitBytes(),

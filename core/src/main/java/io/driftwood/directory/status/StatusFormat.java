@@ -10,11 +10,6 @@ public final class StatusFormat {
     public static final String BEING_FOUNDED =
             "The cluster is still being founded on restored or salvaged data, and lets no program in. That needs every node that was given the data.";
 
-    public static final String CYCLES_AWAIT_NODES =
-            "No cycle runs and no shard is added, because the directory may have lost entries, and with them"
-                    + " nodes and shards that it does not list. Start every node that still has its data. Once status lists them"
-                    + " all, run 'driftwood recover --all-started --force'.";
-
     private static final int MAX_LISTED = 8;
 
     private StatusFormat() {}

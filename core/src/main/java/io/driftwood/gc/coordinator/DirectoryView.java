@@ -16,9 +16,6 @@ public interface DirectoryView {
     /** Shards that have been placed and are not open yet. Only the coordinator of cycles opens them (G7). */
     int[] openingShards();
 
-    /** Whether some shard may exist that is not listed. Nothing may be swept then, since its references are unknown (G7). */
-    boolean mayLackShards();
-
     /** If a shard has heard of a later program than the directory has, expires all that another past may have admitted. */
     void skipPrograms(int highestSeen);
 

@@ -115,7 +115,6 @@ public final class GcCoordinator {
                 .filter(shard -> !tracker.isShardAbsent(shard))
                 .toArray();
         if (directory.openingShards().length > 0 && nowNs - nextOpeningNs >= 0) openShards();
-        else if (directory.mayLackShards()) return;
         else if (present.length > 0 && nowNs - nextCycleNs >= 0 && pacer.isDue(tracker.latest(present), nowNs)) begin();
     }
 

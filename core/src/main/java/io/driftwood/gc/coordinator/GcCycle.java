@@ -176,7 +176,7 @@ final class GcCycle {
     private void sweep() {
         // G6: a later coordinator may have opened a shard whose barrier this cycle never turned on.
         confirm(() -> {
-            if (directory.mayLackShards() || !Arrays.equals(openAtStart, directory.openShards())) {
+            if (!Arrays.equals(openAtStart, directory.openShards())) {
                 fail("the set of shards has changed");
                 return;
             }

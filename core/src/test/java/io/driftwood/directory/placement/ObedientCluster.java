@@ -72,6 +72,7 @@ final class ObedientCluster implements NodeObservations {
                                     true,
                                     shard.limitBytes(),
                                     0,
+                                    0,
                                     new long[0],
                                     shard.fullness()))
                             .toList(),

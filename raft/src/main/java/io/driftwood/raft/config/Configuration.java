@@ -10,18 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Who the members of a group are. It is an entry of the log, in force from the moment that it is appended (thesis 4.1).
  * Its members are identities rather than nodes (R4), and a node has at most one.
  *
- * @param loss what the forced recovery that began this epoch may have lost, in words
- * @param forks one for each forced recovery that the log has been through
+ * @param epoch how many times the group has gone on from a last member
  */
-public record Configuration(
-        int epoch, List<Identity> voters, List<Identity> learners, String loss, Lineage lineage, List<Fork> forks) {
+public record Configuration(int epoch, List<Identity> voters, List<Identity> learners, Lineage lineage) {
     public static final Configuration NONE = founding(List.of());
 
-    /** Set in the byte of the epoch if forks follow. */
-    private static final int HAS_FORKS = 0x80;
-
     public static Configuration founding(List<Identity> founders) {
-        return new Configuration(0, founders, List.of(), "", Lineage.NONE, List.of());
+        return new Configuration(0, founders, List.of(), Lineage.NONE);
     }
 
     public int majority() {
@@ -41,20 +36,20 @@ public record Configuration(
     }
 
     public Configuration without(int node) {
-        return new Configuration(epoch, except(voters, node), except(learners, node), loss, lineage, forks);
+        return new Configuration(epoch, except(voters, node), except(learners, node), lineage);
     }
 
     /** Adds a learner, in place of any other member on its node. */
     public Configuration withLearner(Identity member) {
-        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss, lineage, forks);
+        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), lineage);
     }
 
     public Configuration withVoter(Identity member) {
-        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage, forks);
+        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), lineage);
     }
 
     public Configuration withLineage(Lineage next) {
-        return new Configuration(epoch, voters, learners, loss, next, forks);
+        return new Configuration(epoch, voters, learners, next);
     }
 
     public static List<Integer> nodes(List<Identity> members) {
@@ -73,23 +68,11 @@ public record Configuration(
     }
 
     public void write(Writer out) {
-        out.u8(forks.isEmpty() ? epoch : epoch | HAS_FORKS)
-                .list(voters, Identity::write)
-                .list(learners, Identity::write)
-                .string(loss);
-        lineage.write(out);
-        if (!forks.isEmpty()) out.list(forks, Fork::write);
+        lineage.write(out.i32(epoch).list(voters, Identity::write).list(learners, Identity::write));
     }
 
     public static Configuration read(Reader in) {
-        int first = in.u8();
-        return new Configuration(
-                first & ~HAS_FORKS,
-                in.list(Identity::read),
-                in.list(Identity::read),
-                in.string(),
-                Lineage.read(in),
-                (first & HAS_FORKS) == 0 ? List.of() : in.list(Fork::read));
+        return new Configuration(in.i32(), in.list(Identity::read), in.list(Identity::read), Lineage.read(in));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.driftwood.raft.config;
 
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -12,16 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes those that should have a member, at least two; the first should lead. None abandons the group, and
  *     deletes its data.
- * @param epoch raised by an operator to force the group on from the best log that survives
- * @param founders the processes whose disks alone may begin the epoch with no whole copy. If they are all of the nodes, they may
- *     start the group empty. Name them until the epoch has a leader, and never afterwards.
+ * @param epoch raised by the directory when the group is to go on from its last possible member
+ * @param heir the node of that member, without which the epoch can't begin; or 0 if there is none
+ * @param founders the processes that may start the group empty. Name them until it has a leader, and never afterwards.
  */
-public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {
-    public static final int MAX_EPOCH = Limit.FORCED_RECOVERIES.max();
+public record GroupPlacement(List<Integer> nodes, int epoch, int heir, List<Identity> founders) {
 
     public GroupPlacement {
         nodes = List.copyOf(nodes);
         founders = List.copyOf(founders);
+    }
+
+    public GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {
+        this(nodes, epoch, 0, founders);
     }
 
     public static GroupPlacement of(int[] nodes, int epoch, List<Identity> founders) {
@@ -37,11 +39,11 @@ public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> foun
     }
 
     public void write(Writer out) {
-        out.list(nodes, (node, to) -> to.i32(node)).u8(epoch).list(founders, Identity::write);
+        out.list(nodes, (node, to) -> to.i32(node)).i32(epoch).i32(heir).list(founders, Identity::write);
     }
 
     public static GroupPlacement read(Reader in) {
-        return new GroupPlacement(in.list(Reader::i32), in.u8(), in.list(Identity::read));
+        return new GroupPlacement(in.list(Reader::i32), in.i32(), in.i32(), in.list(Identity::read));
     }
 
     public static Writer writeOptional(@Nullable GroupPlacement placement, Writer out) {

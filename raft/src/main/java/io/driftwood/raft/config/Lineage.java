@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The latest full-restart recoveries that a log has been through, oldest first. Within an epoch, only there can a group's
+ * The latest full-restart recoveries that a log has been through, oldest first. Only there can a group's
  * history fork: if too many disks were old, it goes on without entries that others have committed. The two pasts then
  * use the same indexes and terms, so Raft's log matching can't tell them apart, and this can (R4).
  */

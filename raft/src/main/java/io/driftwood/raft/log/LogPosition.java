@@ -1,12 +1,10 @@
 package io.driftwood.raft.log;
 
 import io.driftwood.raft.config.Configuration;
-import io.driftwood.raft.config.Fork;
 import io.driftwood.raft.config.Lineage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 
 /** A place in the log, such as the one that a checkpoint stands for, and the configuration in force there. */
 public record LogPosition(long index, int term, Configuration configuration) {
@@ -22,9 +20,8 @@ public record LogPosition(long index, int term, Configuration configuration) {
         return ORDER.compare(this, other) > 0;
     }
 
-    /** Whether no one log can hold both. A later epoch may have gone on without anything, so it contradicts nothing. */
+    /** Whether no one log can hold both. Raft's terms go on rising in a later epoch, which lacks nothing of the one before. */
     public boolean contradicts(LogPosition other) {
-        if (configuration.epoch() != other.configuration.epoch()) return false;
         return hasLaterTermNoFurtherThan(other) || other.hasLaterTermNoFurtherThan(this) || hasOtherLineageThan(other);
     }
 
@@ -55,32 +52,10 @@ public record LogPosition(long index, int term, Configuration configuration) {
     }
 
     /** F7: whether a log that is committed up to here is sure to lack that place. */
-    public boolean lacks(int itsEpoch, int itsPast, long itsIndex) {
+    public boolean lacks(int itsPast, long itsIndex) {
         if (itsIndex == START.index) return false;
-        if (itsEpoch > epoch() || forkWithout(itsEpoch, itsIndex) != null) return true;
         Lineage lineage = configuration.lineage();
         return itsIndex > index || (lineage.remembers(itsIndex) && lineage.markAt(itsIndex) != itsPast);
-    }
-
-    /** Whether a forced recovery went on without that place, and could not claim to lose nothing. */
-    public boolean hasGivenUp(int itsEpoch, long itsIndex) {
-        Fork fork = forkWithout(itsEpoch, itsIndex);
-        return fork != null && !fork.hadEveryWitness();
-    }
-
-    /** Whether a place that {@link #hasGivenUp} lies ahead of the log that the group went on from, in the same past. */
-    public boolean wasOnTheWayTo(int itsEpoch, int itsPast, long itsIndex) {
-        Fork fork = forkWithout(itsEpoch, itsIndex);
-        return fork != null && fork.lineage().markAt(fork.index()) == itsPast;
-    }
-
-    /** The forced recovery that went on from before that place of an older epoch, if one did. */
-    private @Nullable Fork forkWithout(int itsEpoch, long itsIndex) {
-        if (itsEpoch >= epoch()) return null;
-        for (Fork fork : configuration.forks().reversed()) {
-            if (fork.epoch() <= itsEpoch) return fork.epoch() < itsEpoch || fork.index() < itsIndex ? fork : null;
-        }
-        return null;
     }
 
     public void write(Writer out) {

@@ -198,19 +198,6 @@ public final class RaftLog {
         return true;
     }
 
-    /** The mark of a copy that is not whole, but hides nothing which its node has acknowledged in that epoch, from 1. */
-    public static long markOfEpoch(int epoch) {
-        return OLD_COPY - epoch;
-    }
-
-    /** Gives a copy that is not whole the {@link #markOfEpoch}. An operator has accepted even one that is known to be old. */
-    public void keepForEpoch(int epoch) {
-        if (isWhole() || refillingFor.contains(markOfEpoch(epoch))) return;
-        refillingFor = Stream.concat(Stream.of(markOfEpoch(epoch)), refillingFor.stream())
-                .toList();
-        saveState();
-    }
-
     /** Replaces the marks. With none, a copy that is not empty is whole. */
     public void refillFor(List<Long> incarnations) {
         // An old copy that is being caught up is still no worse than an old disk.
@@ -262,15 +249,6 @@ public final class RaftLog {
             all.add(new RecoveredEntry(
                     index, termAt(index), tagAt(index), entries.handle(index), (int) bytes(index - 1, index)));
         stored.handBack(all);
-    }
-
-    /** Whether a log that has come as far as that can be continued from this one. */
-    public boolean continues(LogPosition position) {
-        long index = position.index();
-        return position.configuration().epoch() <= configuration.epoch()
-                && index <= lastIndex()
-                && (index < baseIndex() || termAt(index) == position.term())
-                && !position.contradicts(positionAt(lastIndex()));
     }
 
     /** Whether an entry is committed here with another term. */

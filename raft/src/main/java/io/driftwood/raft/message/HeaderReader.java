@@ -1,6 +1,5 @@
 package io.driftwood.raft.message;
 
-import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
@@ -30,8 +29,7 @@ public final class HeaderReader {
                 && header.to() == to
                 && header.term() == term) return header;
         header = new RaftHeader(type, new Identity(node, incarnation), to, term);
-        if (term < 0 || header.raftTerm() < 0 || header.epoch() > GroupPlacement.MAX_EPOCH)
-            throw new MalformedException("no such term: " + term);
+        if (term < 0 || header.raftTerm() < 0) throw new MalformedException("no such term: " + term);
         recent[place] = header;
         return header;
     }

@@ -26,9 +26,8 @@ public enum RaftMessageType implements Coded {
     RECOVERY_REPORT(15),
     RECOVERY_VOTE(16),
     RECOVERY_VOTE_GRANTED(17),
-    VOUCH(18),
-    NO_ROOM(19),
-    GIVE_UP(20);
+    EXCUSE(18),
+    NO_ROOM(19);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 

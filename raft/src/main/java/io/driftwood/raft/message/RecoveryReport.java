@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
  * @param keptSince none if its copy is whole. Otherwise incarnations since whose start the node has lost nothing, or
- *     {@link RaftLog#OLD_COPY}, or {@link RaftLog#markOfEpoch}
- * @param vouchedFor see {@link VouchMessage}
+ *     {@link RaftLog#OLD_COPY}
+ * @param excuse what an operator has told this identity, if anything
  * @param endInDoubt see {@link RaftLog#isEndInDoubt}
  */
 public record RecoveryReport(
@@ -33,7 +33,7 @@ public record RecoveryReport(
         List<Integer> possibleMembers,
         @Nullable GroupPlacement placement,
         List<Long> keptSince,
-        boolean vouchedFor,
+        @Nullable Excuse excuse,
         boolean endInDoubt) {
     public static final Comparator<RecoveryReport> BY_LOG =
             Comparator.comparing(RecoveryReport::end, LogPosition.ORDER);
@@ -80,11 +80,6 @@ public record RecoveryReport(
         return keptSince.isEmpty();
     }
 
-    /** Whether a copy that is not whole has been kept since before this epoch could begin. */
-    public boolean isKeptFor(int epoch) {
-        return epoch > 0 && keptSince.contains(RaftLog.markOfEpoch(epoch));
-    }
-
     public boolean isOldCopy() {
         return keptSince.contains(RaftLog.OLD_COPY) && !isEmpty();
     }
@@ -97,24 +92,27 @@ public record RecoveryReport(
         return standing == Standing.LEADING || standing == Standing.ESTABLISHED;
     }
 
-    void write(Writer out) {
+    /** All but the sender and the term, which go in the header. */
+    public void write(Writer out) {
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.list(keptSince, (each, to) -> to.i64(each)).bool(vouchedFor).bool(endInDoubt);
+        out.list(keptSince, (each, to) -> to.i64(each)).bool(excuse != null);
+        if (excuse != null) excuse.write(out);
+        out.bool(endInDoubt);
     }
 
-    static RecoveryReport read(RaftHeader header, Reader in) {
+    public static RecoveryReport read(Identity from, long term, Reader in) {
         return new RecoveryReport(
-                header.from(),
-                header.term(),
+                from,
+                term,
                 Standing.read(in),
                 LogPosition.read(in),
                 LogPosition.read(in),
                 in.list(Reader::i32),
                 GroupPlacement.readOptional(in),
                 in.list(Reader::i64),
-                in.bool(),
+                in.bool() ? Excuse.read(in) : null,
                 in.bool());
     }
 }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record RecoveryReportMessage(@Nullable GroupPlacement placement, long sentNs, RecoveryReport report)
         implements RaftMessageBody {
     public static RecoveryReportMessage read(RaftHeader header, Reader in) {
-        return new RecoveryReportMessage(GroupPlacement.readOptional(in), in.i64(), RecoveryReport.read(header, in));
+        return new RecoveryReportMessage(
+                GroupPlacement.readOptional(in), in.i64(), RecoveryReport.read(header.from(), header.term(), in));
     }
 
     @Override

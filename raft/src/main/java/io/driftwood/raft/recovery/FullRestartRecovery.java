@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * R4. A member that has no leader asks the others how they stand. If too many have restarted for any election to succeed,
  * those that have not give up their identities as well. Then the one with the latest log asks for votes in a new term, and
- * leads it if <em>every</em> member grants one. An instance lasts for one spell without a leader.
+ * leads it if <em>every</em> member that is not excused grants one. An instance lasts for one spell without a leader.
  *
  * <p>Raft needs no such step, since it trusts disks. As in Viewstamped Replication's recovery, a member that has restarted
  * takes no part on its own word; unlike that, this also works when all have (journal/restart-safety.md).
@@ -75,8 +75,6 @@ public final class FullRestartRecovery {
         /** Ends its identity, as a restart would. */
         void newIncarnation(String why);
 
-        OvertakenCopy overtaken();
-
         /** The group is whole without it, so its copy may go. */
         void remove();
     }
@@ -120,17 +118,8 @@ public final class FullRestartRecovery {
         return decision == null ? List.of() : decision.missing();
     }
 
-    /**
-     * The nodes whose logs decide what was committed, or none if that can't be told. It can't once a later epoch may have
-     * begun elsewhere, or if a tombstone shows that every log which has been found is behind.
-     */
-    public List<Integer> witnesses() {
-        if (decision == null
-                || decision.best().isEmpty()
-                || decision.best().configuration().epoch() < member.fenceEpoch()) return List.of();
-        for (RecoveryReport report : reports.values())
-            if (report.committed().isAfter(decision.best().end())) return List.of();
-        return decision.witnesses(reports);
+    public Outlook outlook() {
+        return decision == null ? Outlook.NEEDS_NOTHING : decision.outlook();
     }
 
     public String problem() {
@@ -201,13 +190,7 @@ public final class FullRestartRecovery {
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
-            if (!member.overtaken().mayYieldTo(leader.configuration().epoch())) {
-                // R8. A learner may be dropped with only the older epoch's part of the log. It can neither go nor
-                // come back until that has been compared, and only one that recovers is.
-                if (!own.isRecovering()
-                        && !own.from().equals(leader.configuration().on(self)))
-                    member.newIncarnation("the group has gone on without it");
-            } else if (isRemoved(own, leader)) {
+            if (isRemoved(own, leader)) {
                 log.remember(leader.committed());
                 member.remove();
             }
@@ -215,8 +198,8 @@ public final class FullRestartRecovery {
         }
         RecoveryDecision found = RecoveryDecision.of(reports, member.fenceEpoch(), member.placement());
         decision = found;
-        if (!found.missing().isEmpty() || !found.obstacle().isEmpty()) return;
-        if (!found.needed().contains(self) || (!found.forced() && RecoveryDecision.canElect(reports))) return;
+        if (!found.isReady()) return;
+        if (!found.needed().contains(self) || RecoveryDecision.canElect(reports, member.fenceEpoch())) return;
         if (!own.isRecovering()) member.newIncarnation("too many members have restarted for an election");
         else if (found.best() == own) campaignIfAllAreRecovering(found);
     }
@@ -238,8 +221,7 @@ public final class FullRestartRecovery {
     private void campaignIfAllAreRecovering(RecoveryDecision found) {
         if (candidacy != null && candidacy.term == log.term() && clock.nowNs() < candidacy.endsNs) return;
         long electionNs = clock.electionNs();
-        // A forced recovery gives survivors that it does not need a moment to show a later log.
-        if (found.forced() && ageNs() < electionNs) return;
+
         TreeMap<Integer, Identity> others = new TreeMap<>();
         int count = 0;
         for (RecoveryReport report : reports.values()) {
@@ -251,9 +233,7 @@ public final class FullRestartRecovery {
         }
         if (waitsForWitness()) return;
         int epoch = member.fenceEpoch();
-        Configuration next =
-                found.configuration(reports, epoch, member.overtaken().hasMetOtherPast());
-        if (!member.overtaken().mayVoteFor(epoch, new RecoveryVoteMessage(true, next.forks()))) return;
+        Configuration next = found.configuration(reports, epoch, member.placement());
         long endsNs = clock.nowNs() + (2 * electionNs << Math.min(candidacies++, 5));
         candidacy = new Candidacy(Terms.of(epoch, count + 1), next, others, endsNs);
         log.raiseTerm(candidacy.term);
@@ -267,20 +247,7 @@ public final class FullRestartRecovery {
     }
 
     private void ask(Candidacy asking) {
-        for (Identity other : asking.unanswered.values()) {
-            RecoveryReport report = reports.get(other.node());
-            if (report != null)
-                sender.send(
-                        other, asking.term, new RecoveryVoteMessage(continues(report), asking.configuration.forks()));
-        }
-    }
-
-    /** In a forced recovery even the best log may lack what a survivor has committed, and applied. */
-    private boolean continues(RecoveryReport report) {
-        // A disk does not say that its last entries are committed, and in another past they may be.
-        if (member.overtaken().hasMetOtherPast() && report.end().hasOtherLineageThan(log.positionAt(log.lastIndex())))
-            return false;
-        return report.configuration().epoch() == log.configuration().epoch() && log.continues(report.committed());
+        for (Identity other : asking.unanswered.values()) sender.send(other, asking.term, new RecoveryVoteMessage());
     }
 
     /**

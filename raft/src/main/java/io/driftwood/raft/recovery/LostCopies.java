@@ -24,7 +24,6 @@ record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
     }
 
     private static boolean isLost(RecoveryReport report, RecoveryReport best, Configuration committed) {
-        if (report.isKeptFor(best.configuration().epoch())) return false;
         if (report.isOldCopy()) return true;
         GroupPlacement placement = report.placement();
         boolean isNew = placement != null && placement.isForming();
@@ -40,6 +39,11 @@ record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
     static boolean hasNeverCounted(RecoveryReport report, Configuration committed) {
         Identity named = committed.on(report.node());
         return named != null && report.keptSince().contains(named.incarnation());
+    }
+
+    /** The same question, of other nodes. */
+    LostCopies with(List<Integer> others) {
+        return new LostCopies(others, configurations);
     }
 
     /** Whether they could have committed by themselves. */

@@ -41,7 +41,7 @@ final class LoneMember implements Consensus.Output {
 
         static Entry configuration(int term, List<Identity> voters, List<Identity> learners) {
             Writer out = new Writer();
-            new Configuration(0, voters, learners, "", Lineage.NONE, List.of()).write(out);
+            new Configuration(0, voters, learners, Lineage.NONE).write(out);
             return new Entry(term, EntryTag.of(EntryTag.CONFIGURATION, 1), Reader.of(out.toArray()));
         }
 

@@ -66,6 +66,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             DirectoryLock lock = DirectoryLock.take(directory);
             var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
             try {
+                SetAside.finishIfOrdered(directory);
                 disk.wasSealed = patiently(directory, () -> Seal.takeAway(directory));
                 disk.syncAll();
             } catch (IOException | RuntimeException e) {
@@ -254,6 +255,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** If it fails, or a crash undoes it, the next start only checks again. */
     public void acceptCopy() {
         threads.get(IoQueue.BULK.ordinal()).submit(Seal.COPIED_FILE, _ -> Seal.accept(directory), _ -> {});
+    }
+
+    /** Has the next node that opens the directory first move the data out of its way. See {@link SetAside}. */
+    public void setAsideAtNextOpening() {
+        try {
+            SetAside.order(directory);
+        } catch (IOException e) {
+            throw new StorageException("cannot set the data in " + directory + " aside: " + e, e);
+        }
     }
 
     /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * R8. A copy is put out of use only if its disk has rotted or its epoch is over. Its files are destroyed only when the
+ * R8. A copy is put out of use only if its disk has rotted or the cluster has been salvaged. Its files are destroyed only when the
  * node has again all that it had applied, or when a whole group of other nodes has.
  */
 public final class CopyWatch {
@@ -26,6 +26,8 @@ public final class CopyWatch {
     /** By group and machine: the longest log that it has had, and the most that it has been seen to apply. */
     private final Map<Integer, Map<String, Reach>> reaches = new TreeMap<>();
 
+    private boolean isSalvaged;
+
     private static final class Reach {
         long logged;
         long applied;
@@ -36,6 +38,12 @@ public final class CopyWatch {
 
     public CopyWatch(World world) {
         this.world = world;
+    }
+
+    /** The new cluster has a new directory, and each of its shards goes on from one copy. */
+    public void salvaged() {
+        isSalvaged = true;
+        reaches.remove(Refs.DIRECTORY);
     }
 
     public Life started(String machine, ServerNode node, SimulatedDisk disk) {
@@ -67,6 +75,8 @@ public final class CopyWatch {
 
         public void afterTurn(ClusterMap latest) {
             map = latest;
+            // The salvaged cluster's directory begins afresh. Its former log holds no object, and is deleted.
+            if (isSalvaged && node.map().ancestry().isFounding()) held.remove(Refs.DIRECTORY);
             if (!node.storage().quarantine().isEmpty()) noteQuarantine();
             List<GroupLog> logs = node.storage().groups();
             held.values().removeIf(log -> hasGone(log, logs));
@@ -94,9 +104,12 @@ public final class CopyWatch {
                 if (kept == null || group == Quarantine.UNKNOWN_GROUPS || (known != null && known.kept == kept))
                     continue;
                 setAside.put(group, new SetAside(reach(group).applied, kept));
-                if (turns > 0) setAsideAt = node.storage().position();
+                // A founding sets copies aside in the first turn. Any others that are found then were set aside by an
+                // earlier process.
+                if (turns > 0 || node.map().ancestry().isFounding())
+                    setAsideAt = node.storage().position();
                 world.count("copies: set aside");
-                if (!disk.hasRotted() && epoch(group) == 0 && !isAbandoned(group))
+                if (!disk.hasRotted() && !isSalvaged && !isAbandoned(group))
                     world.fail("a sound copy is taken for damaged", machine + ", group " + group + ": " + kept.why());
             }
         }
@@ -137,8 +150,8 @@ public final class CopyWatch {
             // One of a group may lag, but a majority may not.
             if (isAbandoned(group)) return true;
             if (othersThatHaveHad(group, index) < 2) return false;
-            // A forced recovery may have only two nodes to go on with.
-            return epoch(group) > 0 || othersThatHaveHad(group, 1) >= 3;
+            // A group that has lost a node may have only two to go on with.
+            return placed(group) == 2 || othersThatHaveHad(group, 1) >= 3;
         }
 
         private long othersThatHaveHad(int group, long index) {
@@ -151,10 +164,9 @@ public final class CopyWatch {
             return group != Refs.DIRECTORY && map.shard(group) == null;
         }
 
-        private int epoch(int group) {
+        private int placed(int group) {
             ClusterMap.ShardEntry entry = group == Refs.DIRECTORY ? map.directoryGroup() : map.shard(group);
-            MemberStatus member = node.member(group);
-            return Math.max(entry == null ? 0 : entry.epoch(), member == null ? 0 : (int) (member.term() >>> 32));
+            return entry == null ? 0 : entry.nodes().length;
         }
 
         private Reach reach(int group) {

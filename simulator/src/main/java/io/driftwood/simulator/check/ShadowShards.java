@@ -42,6 +42,7 @@ public final class ShadowShards implements AutoCloseable {
 
     private int digestEvery = 16;
     private long entries;
+    private boolean compares = true;
     private ShardObserver watcher = ShardObserver.NONE;
 
     private static final class Shadow {
@@ -87,6 +88,7 @@ public final class ShadowShards implements AutoCloseable {
         return new ShardObserver() {
             @Override
             public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                if (!compares) return;
                 if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
                 Shadow shadow = shadows.computeIfAbsent(shard, id -> new Shadow(new Shard(new Bystander(id), context)));
                 int hash = Arrays.hashCode(Arrays.copyOfRange(entry, offset, offset + length));
@@ -108,7 +110,8 @@ public final class ShadowShards implements AutoCloseable {
 
             @Override
             public void freeing(long ref, boolean locally) {
-                if (contains(ref)) world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
+                if (compares && contains(ref))
+                    world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
                 freed.accept(ref);
             }
         };
@@ -213,6 +216,11 @@ public final class ShadowShards implements AutoCloseable {
         return all;
     }
 
+    /** For a cluster that is meant to lose writes, or to have two pasts at once. No member is compared with anything from now on. */
+    public void stopComparing() {
+        compares = false;
+    }
+
     /** For a cluster that is meant to go back in time. Its members must then replay their logs from the start. */
     public void forgetAll() {
         for (Shadow shadow : shadows.values()) shadow.shard.close();
@@ -238,11 +246,6 @@ public final class ShadowShards implements AutoCloseable {
 
         @Override
         public int leaderNode() {
-            return 0;
-        }
-
-        @Override
-        public int epoch() {
             return 0;
         }
 

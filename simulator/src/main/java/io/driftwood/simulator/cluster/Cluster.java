@@ -17,8 +17,10 @@ import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,12 @@ public final class Cluster implements AutoCloseable {
     private long fullCycles;
     private long partialCycles;
     private CycleListener listener = _ -> {};
+
+    /** The clusters that have been salvaged. What their nodes and directories still say is of no account. */
+    private final Set<Long> former = new HashSet<>();
+
+    private long formerFullCycles;
+    private Runnable onSalvaged = () -> {};
 
     /** Hears of each cycle as the directory first counts it. */
     public interface CycleListener {
@@ -87,7 +95,33 @@ public final class Cluster implements AutoCloseable {
         return tuning;
     }
 
+    public void onSalvaged(Runnable task) {
+        onSalvaged = task;
+    }
+
+    /** How often it has become a new cluster. */
+    public int salvages() {
+        return former.size();
+    }
+
+    /** Call it with the map that a node starts on. The first that has been salvaged ends the former cluster. */
+    void noteCluster(ClusterMap started) {
+        if (!started.ancestry().isFounding()
+                || started.cluster() == map.cluster()
+                || former.contains(started.cluster())) return;
+        world.log("THE CLUSTER HAS BEEN SALVAGED");
+        former.add(map.cluster());
+        map = started;
+        expired = ExpiredPrograms.NONE;
+        formerFullCycles += fullCycles;
+        fullCycles = 0;
+        partialCycles = 0;
+        copies.salvaged();
+        onSalvaged.run();
+    }
+
     void observe(ServerNode node) {
+        if (former.contains(node.map().cluster())) return;
         if (node.map().version() > map.version()) map = node.map();
         DirectoryMember directory = node.directory();
         if (directory == null) return;
@@ -122,7 +156,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public long fullCycles() {
-        return fullCycles;
+        return formerFullCycles + fullCycles;
     }
 
     public boolean hasExpired(int program) {
@@ -148,6 +182,8 @@ public final class Cluster implements AutoCloseable {
     public @Nullable Machine leaderOf(int group) {
         Machine leader = null;
         for (Machine machine : machines) {
+            ServerNode node = machine.node();
+            if (node != null && former.contains(node.map().cluster())) continue;
             if (machine.termLeading(group) > (leader == null ? -1 : leader.termLeading(group))) leader = machine;
         }
         return leader;
@@ -182,7 +218,7 @@ public final class Cluster implements AutoCloseable {
 
     /** Whether every group has all its members, running and caught up, so that any one disk could be lost. */
     public boolean isRepaired() {
-        return map.rootShard() != 0 && groups().allMatch(this::isRepaired);
+        return map.rootShard() != 0 && !map.ancestry().isFounding() && groups().allMatch(this::isRepaired);
     }
 
     /** Whether the coordinator counts on no node that is gone for good. */

@@ -3,9 +3,12 @@ package io.driftwood.simulator.cluster;
 import io.driftwood.node.HostProcess;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.check.CopyWatch;
@@ -16,6 +19,8 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageException;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +75,9 @@ public final class Machine {
                     loop,
                     loop,
                     disk.mount(loop),
-                    HostProcess.unmeasured(new MemoryBudget(tuning.budgetBytes())),
+                    HostProcess.unmeasured(
+                            new MemoryBudget(tuning.budgetBytes()),
+                            how -> cluster.world.after(0, () -> restart(loop, how))),
                     isChecked ? witness : ShardObserver.NONE);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
@@ -78,6 +85,7 @@ public final class Machine {
             return;
         }
         node = started;
+        cluster.noteCluster(started.map());
         CopyWatch.Life copies = cluster.copies.started(toString(), started, disk);
         var bound = new DiskBoundCheck(
                 cluster.world,
@@ -85,7 +93,7 @@ public final class Machine {
                 started.storage(),
                 disk,
                 tuning.storage().diskBytes());
-        loop.begin(started, () -> {
+        loop.begin(cluster.salvages() == 0 ? started : droppingFormerPrograms(started), () -> {
             if (!isChecked) {
                 cluster.observe(started);
                 return;
@@ -99,6 +107,40 @@ public final class Machine {
         });
         started.start();
         if (cluster.isBeingFounded()) started.found();
+    }
+
+    /** Their frames may still be on their way. A real node closes such a connection, and any other bad frame is still a bug. */
+    private static Actor droppingFormerPrograms(ServerNode node) {
+        return new Actor() {
+            @Override
+            public void receive(Link from, Reader frame) {
+                try {
+                    node.receive(from, frame);
+                } catch (MalformedException e) {
+                    if (!String.valueOf(e.getMessage()).contains("is not the key of program")) throw e;
+                }
+            }
+
+            @Override
+            public void disconnected(Link link) {
+                node.disconnected(link);
+            }
+
+            @Override
+            public boolean endTurn() {
+                return node.endTurn();
+            }
+        };
+    }
+
+    private void restart(SimulatedProcess asking, HostProcess.Restart how) {
+        if (process != asking) return;
+        crash(false);
+        if (how == HostProcess.Restart.SETTING_DATA_ASIDE) {
+            cluster.world.count("salvage: a latecomer sets its data aside");
+            disk = disk.withOnly("record-" + SalvageRecord.RECORD);
+        }
+        start();
     }
 
     /** The process exits, and its supervisor starts another. */

@@ -6,16 +6,22 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AnswerMessage;
 import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
 
-/** An operator, who gives the coordinator a command once and does not wait for the answer. */
+/** An operator, who gives a command once. */
 public final class SimulatedOperator implements Actor {
     private final Cluster cluster;
     private final SimulatedProcess process;
+    private final Map<Long, Consumer<AnswerMessage>> awaited = new HashMap<>();
     private long asked;
 
     public SimulatedOperator(Cluster cluster, SimulatedNetwork net, SeededRandom random) {
@@ -29,14 +35,29 @@ public final class SimulatedOperator implements Actor {
         if (coordinator != null) ask(coordinator, command, arguments);
     }
 
+    public void ask(String address, AdminCommand command, String arguments, Consumer<AnswerMessage> listener) {
+        awaited.put(asked + 1, listener);
+        send(address, command, arguments);
+    }
+
     public void ask(Machine node, AdminCommand command, String arguments) {
+        send(node.host().address(), command, arguments);
+    }
+
+    private void send(String address, AdminCommand command, String arguments) {
         Writer frame = new AskMessage(++asked, command.word(), arguments.getBytes(StandardCharsets.UTF_8))
                 .frame(new Writer(), Refs.DIRECTORY);
-        process.run(() -> process.link(node.host().address()).send(frame));
+        process.run(() -> process.link(address).send(frame));
     }
 
     @Override
-    public void receive(Link from, Reader frame) {}
+    public void receive(Link from, Reader frame) {
+        if (MessageType.read(frame) != MessageType.ANSWER) return;
+        frame.u16();
+        AnswerMessage answer = AnswerMessage.read(frame);
+        Consumer<AnswerMessage> listener = awaited.remove(answer.id());
+        if (listener != null) listener.accept(answer);
+    }
 
     @Override
     public void disconnected(Link link) {}

@@ -77,6 +77,13 @@ public final class SimulatedDisk {
         files.clear();
     }
 
+    /** The disk of a node that has set its data aside: it has only the files that stay. This one is left as it is. */
+    public SimulatedDisk withOnly(String prefix) {
+        SimulatedDisk rest = copy();
+        rest.files.keySet().removeIf(name -> !name.startsWith(prefix));
+        return rest;
+    }
+
     /** Flips one bit in one file, which may or may not still matter. False if there was nothing to flip. */
     public boolean rot() {
         List<SimulatedFile> candidates =

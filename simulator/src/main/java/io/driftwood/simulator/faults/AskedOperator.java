@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.SECOND;
 import io.driftwood.node.ServerNode;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -26,20 +27,21 @@ import org.jspecify.annotations.Nullable;
  * must go on by itself. No check is relaxed.
  */
 final class AskedOperator {
-    /** Time for every node to be heard from. To force a group on without one would lose its writes. */
+    /** Time for every node to be heard from. Until then a group may be waiting for one that is only slow. */
     private static final long LOOK_EVERY_NS = 3 * SECOND;
 
     private final World world;
     private final Cluster cluster;
     private final SimulatedOperator operator;
+    private final SalvagingOperator salvaging;
     private final Set<Machine> spoilt = new HashSet<>();
     /** Those of the spoilt that have their own volume back, and so must never be said to have lost its data. */
     private final Set<Machine> remounted = new HashSet<>();
 
     private long nextLookNs;
-    private boolean wasDirectoryInDoubt;
 
-    AskedOperator(World world, Cluster cluster, SimulatedOperator operator) {
+    AskedOperator(World world, Cluster cluster, SimulatedOperator operator, SalvagingOperator salvaging) {
+        this.salvaging = salvaging;
         this.world = world;
         this.cluster = cluster;
         this.operator = operator;
@@ -71,7 +73,9 @@ final class AskedOperator {
         if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return;
         IntStream.concat(IntStream.of(Refs.DIRECTORY), Arrays.stream(cluster.openShards()))
                 .filter(group -> cluster.leaderOf(group) == null)
-                .forEach(this::forceIfAsked);
+                .filter(this::doAsAsked)
+                .findFirst()
+                .ifPresent(_ -> salvaging.salvage(List.of()));
     }
 
     /** S12. Whether the group waits, and a power cut has torn the last write of one of its members. */
@@ -83,32 +87,29 @@ final class AskedOperator {
                         .anyMatch(member -> member != null && member.endInDoubt());
     }
 
-    /** Before any order to force a group on. */
-    void noteDoubt() {
-        wasDirectoryInDoubt |= isInDoubt(Refs.DIRECTORY);
-    }
-
-    /** A directory that was forced on in such doubt runs no cycle until it is told this. Returns whether it still waits. */
-    boolean sayAllStarted() {
-        wasDirectoryInDoubt &= cluster.map().lost().awaited(); // One doubt excuses one wait.
-        if (!wasDirectoryInDoubt) return false;
-        if (world.nowNs() >= nextLookNs) {
-            waitAfresh();
-            operator.ask(AdminCommand.RECOVER, "all-started force");
-        }
-        return true;
-    }
-
-    private void forceIfAsked(int group) {
+    /** Returns true if the group can't prove that it has every write, for a reason that the run has given it. */
+    private boolean doAsAsked(int group) {
         List<Machine> asking = cluster.machines().stream()
                 .filter(machine -> asks(machine.member(group)))
                 .toList();
-        if (asking.isEmpty()) return;
-        noteDoubt();
-        world.log("an operator forces group " + group + " on");
-        world.count("forced on: for a copy that is not whole");
+        if (asking.isEmpty()) return false;
+        if (mayLose(group)) {
+            boolean isMajorityLost = asking.stream()
+                    .map(machine -> machine.member(group))
+                    .anyMatch(member -> member != null && member.problem().contains(FullRestartRecovery.LOST_ITS_DATA));
+            return isMajorityLost || isInDoubt(group);
+        }
+        world.log("an operator lets group " + group + " go on");
+        world.count("excused: a copy that is not whole");
         if (group == Refs.DIRECTORY) operator.ask(asking.getFirst(), AdminCommand.RECOVER, group + " force");
         else operator.ask(AdminCommand.RECOVER, group + " force");
+        return false;
+    }
+
+    boolean mayLose(int group) {
+        return cluster.machines().stream()
+                .map(machine -> machine.member(group))
+                .anyMatch(member -> member != null && member.outlook().verdict() == Outlook.Verdict.MAY_LOSE);
     }
 
     private boolean asks(@Nullable MemberStatus member) {

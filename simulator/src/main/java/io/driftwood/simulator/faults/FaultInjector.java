@@ -62,6 +62,7 @@ public final class FaultInjector {
     private final Workload workload;
     private final SimulatedOperator operator;
     private final AskedOperator askedOperator;
+    private final SalvagingOperator salvaging;
     private final ActiveFaults active;
     private final LinkFaults network;
     private final MachineFaults machines;
@@ -101,7 +102,8 @@ public final class FaultInjector {
         this.faults = faults;
         this.latencyNs = latencyNs;
         this.operator = new SimulatedOperator(cluster, net, random.split());
-        this.askedOperator = new AskedOperator(world, cluster, operator);
+        this.salvaging = new SalvagingOperator(world, random, cluster, operator, workload);
+        this.askedOperator = new AskedOperator(world, cluster, operator, salvaging);
         this.active = new ActiveFaults(world);
         this.network = new LinkFaults(net, random, cluster, workload, active);
         this.machines = new MachineFaults(world, random, cluster, operator, askedOperator, active);
@@ -317,7 +319,7 @@ public final class FaultInjector {
     /** Whether the cluster has repaired itself. Until it has, the operator repeats commands that may have been lost. */
     public boolean isRepaired() {
         askedOperator.forgetWhatIsMadeGood();
-        if (cluster.isRepaired()) return !askedOperator.sayAllStarted();
+        if (cluster.isRepaired()) return true;
         machines.undrainAll();
         askedOperator.look();
         return false;
@@ -333,7 +335,7 @@ public final class FaultInjector {
     }
 
     public LostMajority lostMajority() {
-        return new LostMajority(world, random, cluster, operator, askedOperator);
+        return new LostMajority(world, random, cluster, operator, askedOperator, salvaging);
     }
 
     /** Until {@link #heal}. The reader still reaches that leader, and perhaps nobody else. */

@@ -9,21 +9,23 @@ import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * R4's last resort. One node is gone for good, and others restart before it has been replaced, so some groups wait for
- * an operator. Only one disk is lost, so forcing them on must break no promise, and no check is relaxed.
+ * an operator. Only one disk is lost, so to take them on, or to salvage the cluster, must break no promise, and no check is relaxed.
  */
 public final class LostMajority {
+    private static final int SALVAGE_PERCENT = 30;
+
     private final World world;
     private final SeededRandom random;
     private final Cluster cluster;
     private final SimulatedOperator operator;
     private final AskedOperator askedOperator;
+    private final SalvagingOperator salvaging;
     private int goneNode;
 
     LostMajority(
@@ -31,7 +33,9 @@ public final class LostMajority {
             SeededRandom random,
             Cluster cluster,
             SimulatedOperator operator,
-            AskedOperator askedOperator) {
+            AskedOperator askedOperator,
+            SalvagingOperator salvaging) {
+        this.salvaging = salvaging;
         this.askedOperator = askedOperator;
         this.world = world;
         this.random = random;
@@ -47,6 +51,10 @@ public final class LostMajority {
                 .toList();
         Machine victim = random.pick(cluster.machines());
         if (seeds.equals(List.of(victim))) return false;
+        if (random.chance(SALVAGE_PERCENT)) {
+            salvageWithout(victim);
+            return true;
+        }
         world.log("FAULT: " + victim + " is gone for good, and " + cluster.addMachine() + " joins");
         world.count("fault: " + FaultKind.LOST_MAJORITY.word());
         var listed = cluster.map().nodeAt(victim.host().address());
@@ -56,9 +64,19 @@ public final class LostMajority {
         for (Machine machine : cluster.machines()) {
             if (random.chance(percent)) world.after(random.below(50 * MS), () -> restart(machine));
         }
-        // Time for every survivor to be heard from. To force a group on without one would lose its writes.
+        // Time for every survivor to be heard from.
         world.runFor(3 * SECOND);
         return true;
+    }
+
+    /** A hasty operator salvages a cluster that is under load, and has only a node down. That one comes back later. */
+    private void salvageWithout(Machine victim) {
+        world.log("FAULT: " + victim + " is down");
+        victim.crash(random.chance(50));
+        world.runFor(random.below(SECOND));
+        salvaging.salvage(List.of(victim));
+        world.runFor(random.below(SECOND));
+        victim.start();
     }
 
     private void restart(Machine machine) {
@@ -67,40 +85,21 @@ public final class LostMajority {
     }
 
     /**
-     * Half of the operators name the node. They accept no loss, so the cluster must prove that there is none, unless a power
-     * cut has torn a survivor's last write (S12). Even then, the run's checks allow nothing to be lost.
+     * The operator names the node, and the cluster must prove that nothing is lost. It can't if a power cut has torn a
+     * survivor's last write (S12), and only then is it salvaged. Even so, the run's checks allow nothing to be lost.
      */
-    public void forceWhatIsStuck() {
-        askedOperator.noteDoubt();
-        if (goneNode % 2 == 0) forceEachGroup();
-        else if (cluster.leaderOf(Refs.DIRECTORY) != null) operator.ask(AdminCommand.RECOVER, removal());
-        else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, removal());
-    }
-
-    private String removal() {
+    public void recoverWhatIsStuck() {
+        if (goneNode == 0) return;
         IntStream groups = IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(cluster.openShards()));
-        String accepted = groups.filter(askedOperator::isInDoubt)
-                .mapToObj(group -> " " + group)
-                .findFirst()
-                .orElse("");
-        if (!accepted.isEmpty()) world.count("forced on: in spite of a torn last write");
-        return "gone " + goneNode + " force" + accepted;
-    }
-
-    /** The command must refuse those that need no forcing. */
-    private void forceEachGroup() {
-        if (cluster.leaderOf(Refs.DIRECTORY) == null) {
-            operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, Refs.DIRECTORY + " force");
+        if (groups.anyMatch(group -> askedOperator.mayLose(group) && askedOperator.isInDoubt(group))) {
+            world.count("salvage: for a torn last write");
+            salvaging.salvage(List.of());
+            goneNode = 0;
             return;
         }
-        for (int shard : cluster.openShards()) {
-            if (cluster.leaderOf(shard) == null) operator.ask(AdminCommand.RECOVER, shard + " force");
-        }
-    }
-
-    public void count() {
-        ClusterMap map = cluster.map();
-        world.count("forced on: the directory", map.directoryGroup().epoch());
-        for (var shard : map.shards()) world.count("forced on: a shard", shard.epoch());
+        world.count("excused: a node that is gone");
+        String removal = "gone " + goneNode + " force";
+        if (cluster.leaderOf(Refs.DIRECTORY) != null) operator.ask(AdminCommand.RECOVER, removal);
+        else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, removal);
     }
 }

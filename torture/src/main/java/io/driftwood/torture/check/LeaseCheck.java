@@ -13,7 +13,7 @@ import java.util.Optional;
 /**
  * An expiry needs two independent excuses. Faults must have lasted nearly a lease, which only whoever made them can
  * say. And they must have struck this program: its own process must have been out of touch with the coordinator.
- * Only a program that torture itself has evicted, by its id or by a forced recovery that said so, needs neither.
+ * Only a program that torture itself has evicted  needs neither.
  */
 public final class LeaseCheck {
     /** What torture's programs ask for: longer than a 10 s pause, and short enough for some of them to expire. */
@@ -39,8 +39,7 @@ public final class LeaseCheck {
         List<Call> evictions = history.of(LoadNames.WATCH, "evict");
         List<Call> evicted = expiries.stream()
                 .filter(life -> evictions.stream()
-                                .anyMatch(evict -> evict.key().equals(life.key()) && evict.start() < life.end())
-                        || isEvictedByRecovery(life, history))
+                        .anyMatch(evict -> evict.key().equals(life.key()) && evict.start() < life.end()))
                 .toList();
         HostStalls stalls = new HostStalls(history);
         for (Call call : history.calls()) {
@@ -66,15 +65,6 @@ public final class LeaseCheck {
             }
         }
         return violations;
-    }
-
-    /** H5. The command errs on this side when it can't prove that nothing is lost. */
-    private static boolean isEvictedByRecovery(Call life, History history) {
-        return history.of(LoadNames.WATCH, "recover").stream()
-                .filter(order -> order.result() == 1 && order.note().contains("evicted"))
-                // One that is told over a lease later must have been silent for that long, and needs no excuse here.
-                .filter(order -> life.end() - order.end() < LEASE_US)
-                .anyMatch(order -> life.start() < order.end() && order.start() < life.end());
     }
 
     /** A program writes down its expiry before any call that was told of it. */

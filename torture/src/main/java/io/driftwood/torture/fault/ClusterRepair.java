@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Waits for the cluster to repair itself after the faults, and does what an operator would, only where one must. */
 public final class ClusterRepair {
@@ -25,6 +26,7 @@ public final class ClusterRepair {
     public static final int GRACE_S = 12;
 
     private static final long OPERATOR_AFTER_MS = 30_000;
+    private static final int RECOVER_ROUNDS = 4;
     private static final long LIMIT_MS = 120_000;
     private static final long FAULTS_LIMIT_MS = 300_000;
 
@@ -53,7 +55,7 @@ public final class ClusterRepair {
             }
             if (!unaided.getAsBoolean()) forceWhatAsks(testbed, poller, recorder);
             if (nodeWasLost && !patient.getAsBoolean()) {
-                forceOn(poller, recorder);
+                recoverWithoutGone(testbed, poller, recorder);
                 patient = StatusPoller.within(OPERATOR_AFTER_MS);
             }
         }
@@ -83,7 +85,7 @@ public final class ClusterRepair {
             if (isCalm.getAsBoolean()) {
                 if (patient.getAsBoolean()) continue;
                 forceWhatAsks(testbed, poller, recorder);
-                if (!testbed.nodes().containsAll(before)) forceOn(poller, recorder);
+                if (!testbed.nodes().containsAll(before)) recoverWithoutGone(testbed, poller, recorder);
             }
             patient = StatusPoller.within(OPERATOR_AFTER_MS);
         }
@@ -128,17 +130,21 @@ public final class ClusterRepair {
 
     /**
      * One member gone for good, and another restarted before it was replaced, leaves a group waiting for an operator (R4).
-     * Every confirmed write is still on a surviving disk, so the checks are not relaxed.
+     * Every confirmed write is still on a surviving disk, so the cluster must prove that, and the checks are not relaxed.
      */
-    private static void forceOn(StatusPoller poller, Recorder recorder) {
-        List<Integer> stuck = poller.await(_ -> true, 5_000)
-                .map(status -> status.shards().stream()
-                        .filter(shard ->
-                                shard.leader() == 0 && (hasSilentMember(shard) || awaitsSilentNode(shard, status)))
-                        .map(ClusterStatus.Group::id)
-                        .toList())
-                .orElse(List.of(0));
-        for (int group : stuck) command(poller, recorder, AdminCommand.RECOVER, group + " force");
+    private static void recoverWithoutGone(Testbed testbed, StatusPoller poller, Recorder recorder) {
+        String gone = poller.askAnyNode().stream()
+                .flatMap(status -> status.nodes().stream())
+                .filter(node -> testbed.nodes().stream()
+                        .noneMatch(kept -> kept.address().equals(node.address())))
+                .map(node -> Integer.toString(node.id()))
+                .collect(Collectors.joining(","));
+        if (gone.isEmpty()) return;
+        // The command repeats its request in the same way, since a member that restarts forgets what it was told.
+        for (int round = 0; round < RECOVER_ROUNDS; round++) {
+            command(poller, recorder, AdminCommand.RECOVER, "gone " + gone + " force");
+            Clock.sleepMs(1500);
+        }
     }
 
     /**
@@ -166,21 +172,11 @@ public final class ClusterRepair {
         return testbed.nodes().stream().anyMatch(node -> node.disk().isSpoilt() && addresses.contains(node.address()));
     }
 
-    private static boolean hasSilentMember(ClusterStatus.Group shard) {
-        return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
-    }
-
-    /** One that the map has already moved it off is not among its members, though it may still have a vote. */
-    private static boolean awaitsSilentNode(ClusterStatus.Group shard, ClusterStatus status) {
-        return status.problems().stream()
-                .anyMatch(problem -> problem.startsWith("Shard " + shard.id() + " has no leader, and is waiting for")
-                        && problem.contains("recover --gone"));
-    }
-
     static void command(StatusPoller poller, Recorder recorder, AdminCommand command, String arguments) {
         Recorder.Entry entry = recorder.begin(LoadNames.WATCH, command.word(), arguments);
         try {
-            entry.note(new String(poller.operator().ask(command, arguments), StandardCharsets.UTF_8))
+            entry.note(new String(poller.operator().ask(command, arguments), StandardCharsets.UTF_8)
+                            .replaceAll("\\P{Print}+", " "))
                     .done(1);
         } catch (DriftwoodException e) {
             entry.note(e.toString()).done(0);

@@ -172,16 +172,11 @@ class CheckerTest {
     }
 
     @Test
-    void aRecoveryExcusesOnlyIfItSaidThatItEvicts() {
+    void aRecoveryExcusesNoExpiry() {
         String expired = "0-5000 lease life expired key=7\n4990-5001 step walk expired";
-        String order = "4900-4950 watch recover done result=1 note=evicted";
-        passes(order, expired);
-        String refused = "4900-4950 watch recover done note=evicted\n";
-        assertEquals(List.of(LEASES, LEASES, LEASES), Script.broken(refused + expired));
-        breaks(LEASES, order, "0-19000 lease life expired key=7", contacts(5000, 19000, 1));
-
-        assertEquals(List.of(LEASES, LEASES, LEASES), Script.broken("4900-4950 watch recover done\n" + expired));
-        breaks(LEASES, order, "5100-25000 lease life expired key=9");
+        assertEquals(
+                List.of(LEASES, LEASES, LEASES),
+                Script.broken("4900-4950 watch recover done result=1 note=evicted\n" + expired));
     }
 
     private static String contacts(int fromMs, int toMs, int term) {

@@ -8,7 +8,7 @@ import io.driftwood.wire.Writer;
  * A stretch of the source's outbox (X2). This is its head, and whole {@link DeliveryKind deliveries} fill the rest of
  * the frame. Applying one twice does no harm.
  *
- * @param term the source's. A forced recovery can use a position again, but never a term
+ * @param term the source's. A position can be used again, but never a term
  * @param position of the stretch, among all the bytes that the source has ever had for this destination
  */
 public record DeliverMessage(int source, long term, long position) implements MessageBody {

@@ -12,28 +12,13 @@ import io.driftwood.wire.Writer;
  * @param boundary the latest (Q1)
  * @param fence who had expired by then, sealed so that no program can alter it. Empty if nobody had (T5)
  * @param milestone a place in the directory's log that has the program (F7)
- * @param lastEvicted as in the latest map. The program begins with none that is older than that (H5)
  */
 public record JoinedMessage(
-        long nonce,
-        int program,
-        long key,
-        long leaseMs,
-        OutageBoundary boundary,
-        byte[] fence,
-        Milestone milestone,
-        int lastEvicted)
+        long nonce, int program, long key, long leaseMs, OutageBoundary boundary, byte[] fence, Milestone milestone)
         implements MessageBody {
     public static JoinedMessage read(Reader in) {
         return new JoinedMessage(
-                in.i64(),
-                in.i32(),
-                in.i64(),
-                in.i64(),
-                OutageBoundary.read(in),
-                in.bytes(),
-                Milestone.read(in),
-                in.hasMore() ? in.i32() : 0);
+                in.i64(), in.i32(), in.i64(), in.i64(), OutageBoundary.read(in), in.bytes(), Milestone.read(in));
     }
 
     @Override
@@ -46,6 +31,5 @@ public record JoinedMessage(
         out.i64(nonce).i32(program).i64(key).i64(leaseMs);
         boundary.write(out);
         milestone.write(out.bytes(fence));
-        if (lastEvicted != 0) out.i32(lastEvicted);
     }
 }

@@ -43,7 +43,6 @@ public final class Lease {
     private long leaseMs;
     private long nonce;
     private int id;
-    private int lastEvicted;
 
     private LeaveMessage farewell = new LeaveMessage(0, false);
     private @Nullable Caller<Void> joining;
@@ -150,8 +149,7 @@ public final class Lease {
     public void mapChanged() {
         if (state == State.JOINING && coordinator.unanswered() == 0) speak();
         if (state != State.JOINED || joining == null || !maps.hasOpenRootShard()) return;
-        // H5: by a map from before a loss, a schema would not know to declare itself again.
-        if (maps.routes().map().lost().lastEvicted() < lastEvicted) return;
+
         Caller<Void> caller = joining;
         joining = null;
         caller.done(null);
@@ -171,7 +169,6 @@ public final class Lease {
     public void joined(Link from, JoinedMessage joined) {
         roots.report().joined(joined.boundary());
         id = joined.program();
-        lastEvicted = joined.lastEvicted();
         encoder.identify(id, joined.key());
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = state == State.JOINING ? State.JOINED : State.LEAVING;
@@ -192,10 +189,6 @@ public final class Lease {
         if (state != State.JOINED) return;
         heardNs = loop.now();
         coordinator.heard(from);
-    }
-
-    public boolean isShorterThan(long ns) {
-        return leaseMs > 0 && leaseMs * MS < ns;
     }
 
     /** When the coordinator last answered. Any thread may ask. */

@@ -5,14 +5,12 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
-import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,7 +36,6 @@ public final class BlankPools {
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
-    private final ShardSelector selector;
     private final ProgramRoots roots;
 
     private final Map<Integer, Pool> pools = new LinkedHashMap<>();
@@ -68,10 +65,9 @@ public final class BlankPools {
 
     private record Wanted(Order order, int index) {}
 
-    public BlankPools(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ProgramRoots roots) {
+    public BlankPools(ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots) {
         this.loop = loop;
         this.dispatcher = dispatcher;
-        this.selector = selector;
         this.roots = roots;
     }
 
@@ -125,8 +121,7 @@ public final class BlankPools {
         private void want(Order order, int index) {
             usedLately++;
             if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
-            // A forced recovery may have lost the entry that reserved them.
-            if (available > 0 && Refs.epoch(stock.element().get(usedOfOldest)) < selector.epochOf(shard)) dropStock();
+
             if (available > 0) give(order, index);
             else if (waiting.size() < MAX_WAITING) waiting.add(new Wanted(order, index));
             else order.fail(CallFailure.refused("shard " + shard + ": " + Limit.WAITING_RESERVATIONS.reached()));

@@ -23,7 +23,7 @@ public final class ClusterMapCache {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMapCache.class);
     private static final long REFRESH_NS = 200 * MS;
     private static final int SEEDS_AT_ONCE = 5;
-    static final long FRESH_NS = 2000 * MS;
+    private static final long FRESH_NS = 2000 * MS;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -33,7 +33,6 @@ public final class ClusterMapCache {
 
     private long askedNs;
     private long askedAnyNs;
-    private long confirmedNs;
     private long latestAtNs;
 
     /** The latest that a node has sent, of those that were no news. */
@@ -57,7 +56,6 @@ public final class ClusterMapCache {
 
         askedNs = loop.now() - FRESH_NS;
         askedAnyNs = askedNs;
-        confirmedNs = askedNs;
         latestAtNs = askedNs;
     }
 
@@ -93,19 +91,12 @@ public final class ClusterMapCache {
         Link named = routes.toUnlistedLeader(group);
         if (named != null) links.add(named);
         ClusterMap.ShardEntry older = entryOf(olderMap, group);
-        if (older != null && isSafeToAsk(group, older.epoch())) {
+        if (older != null) {
             for (ClusterMap.NodeEntry node : olderMap.nodes())
                 if (older.isOn(node.id())) links.add(network.link(node.address()));
         }
         for (int node : routes.members(group)) links.remove(routes.toNode(node));
         return List.copyOf(links);
-    }
-
-    /** Members that a forced recovery has left out would serve a program that has seen nothing of the later epoch. */
-    private boolean isSafeToAsk(int group, int epoch) {
-        ClusterMap.ShardEntry listed = entryOf(routes.map(), group);
-        return (listed != null && listed.epoch() == epoch)
-                || encoder.seen.of(group).epoch() > epoch;
     }
 
     private static ClusterMap.@Nullable ShardEntry entryOf(ClusterMap map, int group) {
@@ -122,17 +113,12 @@ public final class ClusterMapCache {
     /** The directory has said which version is the latest. */
     public void heardOf(Link from, long version) {
         if (version > routes.map().version()) refreshFrom(from);
-        else confirmedNs = loop.now();
         if (version == routes.map().version()) latestAtNs = loop.now();
     }
 
     /** Whether the directory has, since then, named the map that the program had as its latest. */
     boolean wasLatestSince(long sinceNs) {
         return latestAtNs - sinceNs >= 0;
-    }
-
-    boolean isFresh() {
-        return loop.now() - confirmedNs < FRESH_NS;
     }
 
     public Seeds seeds() {

@@ -35,8 +35,6 @@ public final class ShardSelector {
     private final LeaderLocators locators;
     private final ForwardingCache forwarding;
 
-    private long hintsDroppedNs;
-
     private final ByShard<Room> rooms = new ByShard<>();
 
     private final List<Integer> open = new ArrayList<>();
@@ -63,14 +61,6 @@ public final class ShardSelector {
 
         step = loop.random().nextInt(1 << 20);
         steppedNs = loop.now();
-        hintsDroppedNs = steppedNs;
-    }
-
-    /** A program that has been paused, or does not hear the directory, may have missed its eviction (H5), and so may a shard. Call it in every turn. */
-    public void dropDoubtfulHints() {
-        if (maps.isFresh() || loop.now() - hintsDroppedNs < ClusterMapCache.FRESH_NS) return;
-        hintsDroppedNs = loop.now();
-        forwarding.clear();
     }
 
     public void update(ClusterMap map) {
@@ -88,12 +78,6 @@ public final class ShardSelector {
             byNode.computeIfAbsent((long) shard.nodes()[0], node -> new ArrayList<>())
                     .add(shard.id());
         }
-    }
-
-    /** How many forced recoveries the map says that a shard has had. */
-    public int epochOf(int shard) {
-        ClusterMap.ShardEntry entry = maps.routes().map().shard(shard);
-        return entry == null ? 0 : entry.epoch();
     }
 
     public boolean isOpen(int shard) {

@@ -69,16 +69,12 @@ public final class RollCall {
 
     private void giveUpLater(int call) {
         loop.after(MAX_WAIT_NS, () -> {
-            if (call != calls) return;
-            // Such a group is not down. It has said that it lacks what the program saw.
-            if (awaited.stream().anyMatch(sessions.olderEpochs::includes)) giveUpLater(call);
-            else end();
+            if (call == calls) end();
         });
     }
 
     /** The group's leader has let a frame through, so it has what the program saw. */
     public void answered(int group) {
-        sessions.olderEpochs.forget(group);
         if (held.isEmpty()) return;
         awaited.clear(group);
         if (awaited.isEmpty()) end();

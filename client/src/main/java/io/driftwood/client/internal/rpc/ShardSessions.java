@@ -48,7 +48,6 @@ public final class ShardSessions {
 
     public final KnownShortages shortages;
     public final RollCall rollCall;
-    public final OlderEpochs olderEpochs;
 
     final RequestsInFlight inFlight = new RequestsInFlight();
     final Backlog backlog;
@@ -62,7 +61,6 @@ public final class ShardSessions {
         this.encoder = encoder;
         this.locators = locators;
         shortages = new KnownShortages(loop);
-        olderEpochs = new OlderEpochs(loop);
         rollCall = new RollCall(loop, this, encoder.seen);
     }
 

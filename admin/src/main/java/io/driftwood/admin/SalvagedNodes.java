@@ -1,0 +1,58 @@
+package io.driftwood.admin;
+
+import io.driftwood.client.Operator;
+import io.driftwood.client.RefusedException;
+import io.driftwood.salvage.Salvage;
+import io.driftwood.salvage.SalvageOrder;
+import io.driftwood.salvage.Standing;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Reader;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** The nodes of a real cluster, as a {@link Salvage} reaches them. */
+public final class SalvagedNodes implements Salvage.Nodes {
+    private static final int POLL_MS = 200;
+
+    private final Operator operator;
+    private final long deadlineNs;
+
+    public SalvagedNodes(Operator operator, Duration patience) {
+        this.operator = operator;
+        deadlineNs = System.nanoTime() + patience.toNanos();
+    }
+
+    @Override
+    public Map<String, Standing> ask(Map<String, SalvageOrder> orders) {
+        Map<String, CompletableFuture<byte[]>> asked = new LinkedHashMap<>();
+        var encoded = new IdentityHashMap<SalvageOrder, String>(); // A plan is large, and the same for all.
+        orders.forEach((address, order) -> asked.put(
+                address,
+                operator.askNodeAsync(
+                        address, AdminCommand.SALVAGE, encoded.computeIfAbsent(order, SalvageOrder::encode))));
+        Map<String, Standing> answers = new LinkedHashMap<>();
+        asked.forEach((address, answer) -> {
+            try {
+                answers.put(address, Standing.read(Reader.of(answer.join())));
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof RefusedException))
+                    throw new CommandException("the node at " + address + " says: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            }
+        });
+        return answers;
+    }
+
+    @Override
+    public boolean pause() {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
+        return System.nanoTime() - deadlineNs < 0;
+    }
+}

@@ -1,0 +1,157 @@
+package io.driftwood.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.driftwood.node.HostProcess;
+import io.driftwood.node.ServerNode;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.FileDisk;
+import io.driftwood.shard.ShardObserver;
+import io.driftwood.transport.EventLoop;
+import io.driftwood.wire.HostWarning;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of a node within its process: its sockets, its disk and its loop. */
+final class ServerLife {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int HAND_OVER_SECONDS = 10;
+    private static final int FILE_DESCRIPTORS = 2048;
+
+    private static final long REVIEW_EVERY_NS = 1_000_000_000;
+
+    private final MemoryBudget budget;
+    private final CertificateExpiry expiry;
+    private final @Nullable Endpoints endpoints;
+    private final List<String> notices;
+    private final EventLoop loop;
+    private final FileDisk disk;
+
+    private @Nullable ServerNode node;
+    private volatile List<HostWarning> warnings = List.of();
+
+    ServerLife(ServerSettings settings, long budgetBytes, List<String> notices, @Nullable Endpoints endpoints) {
+        this.notices = notices;
+        this.endpoints = endpoints;
+        budget = new MemoryBudget(budgetBytes);
+        expiry = new CertificateExpiry(settings.credentials().expiries(), Instant.now());
+        loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
+                .limitConnections(maxConnections());
+        try {
+            disk = FileDisk.open(settings.data(), loop);
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+    }
+
+    ServerLife begin(ServerSettings settings, Consumer<HostProcess.Restart> restart) {
+        try {
+            serve(settings, restart);
+        } catch (RuntimeException e) {
+            end(disk.wasSealed());
+            throw e;
+        }
+        return this;
+    }
+
+    /** Logs each warning as it first appears, and keeps them all for the node's reports. */
+    private void review() {
+        List<HostWarning> latest = new ArrayList<>(expiry.warnings(Instant.now()));
+        for (String notice : notices) latest.add(new HostWarning(false, notice));
+        for (HostWarning warning : latest) {
+            if (!warnings.contains(warning)) LOG.warn("{}", warning.text());
+        }
+        warnings = List.copyOf(latest);
+        loop.schedule(REVIEW_EVERY_NS, this::review);
+    }
+
+    private void serve(ServerSettings settings, Consumer<HostProcess.Restart> restart) {
+        var meter = new ProcessMeter(loop, disk, budget, () -> warnings, restart);
+        loop.start(() -> {
+            review();
+            var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
+            made.recordStart();
+            if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);
+            else made.start();
+            node = made;
+            return made;
+        });
+        if (endpoints != null) endpoints.started(() -> ask(ServerNode::health), () -> ask(this::observe));
+        LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
+    }
+
+    /** M1: peers must not take the descriptors that the disk needs. */
+    private static int maxConnections() {
+        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix))
+            return Integer.MAX_VALUE;
+        long descriptors = unix.getMaxFileDescriptorCount();
+        return Math.clamp(Math.max(descriptors / 2, descriptors - FILE_DESCRIPTORS), 1, Integer.MAX_VALUE);
+    }
+
+    private Metrics.Observation observe(ServerNode running) {
+        return new Metrics.Observation(
+                running.health(),
+                running.localStatus(),
+                running.statusSnapshot(),
+                loop.traffic(),
+                budget.usage(),
+                expiry.left(Instant.now()));
+    }
+
+    private <T> CompletableFuture<T> ask(Function<ServerNode, T> question) {
+        return CompletableFuture.supplyAsync(() -> question.apply(Objects.requireNonNull(node)), loop);
+    }
+
+    CompletableFuture<Void> stopped() {
+        return loop.stopped();
+    }
+
+    void close() {
+        var handedOver = new CompletableFuture<Boolean>();
+        loop.execute(() -> Objects.requireNonNull(node).stopGracefully(() -> handedOver.complete(true)));
+        if (!handedOver
+                .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
+                .join()) LOG.warn("stopping without having handed over every group");
+        end(true);
+        LOG.info("stopped");
+    }
+
+    void pauseUntil(CompletableFuture<?> resumed) {
+        var paused = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            paused.complete(true);
+            resumed.join();
+        });
+        CompletableFuture.anyOf(paused, stopped()).join();
+    }
+
+    void kill() {
+        end(false);
+    }
+
+    /** Stops at once, for another life to follow. */
+    void makeWay(HostProcess.Restart how) {
+        if (endpoints != null) endpoints.starting();
+        loop.close();
+        if (how == HostProcess.Restart.SETTING_DATA_ASIDE) disk.setAsideAtNextOpening();
+        end(false);
+    }
+
+    private void end(boolean sealed) {
+
+        loop.close();
+        if (sealed) disk.closeSealed();
+        else disk.close();
+        if (node != null) node.close();
+    }
+}
