@@ -13,7 +13,7 @@ public final class NewCoordinator {
 
     private NewCoordinator() {}
 
-    /** The command that forces the directory on returns before that has elected a leader. */
+    /** The command that lets the directory go on returns before that has elected a leader. */
     public static boolean appears(BooleanSupplier answers) throws InterruptedException {
         for (long deadlineNs = System.nanoTime() + PATIENCE.toNanos(); !answers.getAsBoolean(); Thread.sleep(POLL_MS))
             if (System.nanoTime() - deadlineNs > 0) return false;

@@ -4,6 +4,7 @@ import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.node.MembershipMessage.Unformed;
 import io.driftwood.wire.FoundingStatus;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,11 @@ final class Founder {
         this.changed = changed;
     }
 
-    void handle(AdminRequest request) {
+    /** @param formerNames those from before a salvage, which whoever started this node may still know it by */
+    void handle(AdminRequest request, List<String> formerNames) {
         String name = self.settings.cluster();
-        if (!request.argument(0).equals(name)) {
+        boolean isFormerName = !request.isForced() && formerNames.contains(request.argument(0));
+        if (!request.argument(0).equals(name) && !isFormerName) {
             request.refuse("The node at " + self.settings.address() + " is set up for the cluster '" + name + "', not '"
                     + request.argument(0) + "'.");
             return;

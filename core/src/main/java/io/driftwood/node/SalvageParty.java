@@ -73,6 +73,10 @@ final class SalvageParty {
         return isFrozen || state == State.ENDING;
     }
 
+    List<String> formerNames() {
+        return current().succession().formerNames();
+    }
+
     /** Where a latecomer that has set its data aside can find the new cluster. */
     List<String> contacts() {
         return record.stage() instanceof SalvageRecord.Running(var contacts) ? contacts : List.of();

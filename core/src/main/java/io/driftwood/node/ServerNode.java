@@ -291,7 +291,8 @@ public final class ServerNode implements Actor {
                 && (request.command() == AdminCommand.STATUS || request.command() == AdminCommand.NODE_STATUS))
             request.answer(localStatus()::write);
         else if (isHeld()) request.refuse(SalvageParty.FROZEN);
-        else if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
+        else if (request.command() == AdminCommand.FOUND)
+            membership.founder.handle(request, membership.salvage.formerNames());
         else if (request.command() == AdminCommand.USED_TYPES) answerUsedTypes(request);
         else if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))

@@ -137,7 +137,7 @@ class PlacementPlannerTest {
         assertEquals(4, model.settle().map.directory().length);
     }
 
-    /** A forced recovery takes every survivor, former members too. */
+    /** The data that a cluster is founded on may list so many. */
     @Test
     void aDirectoryOfMoreThanFiveShrinks() {
         ObedientCluster model = new ObedientCluster();
