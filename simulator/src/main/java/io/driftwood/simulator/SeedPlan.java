@@ -40,8 +40,9 @@ record SeedPlan(
         int percent = random.oneOf(12, 25, 25, 50, 100);
         boolean drawn = false;
         for (FaultKind fault : FaultKind.values()) {
-            // It goes with the kind before it. A draw of its own would change the plan of every seed that a test names.
-            if (fault != FaultKind.LOST_END) drawn = random.chance(percent);
+            // These go with the kind before them. A draw of their own would change the plan of every seed that a test
+            // names.
+            if (fault != FaultKind.LOST_END && fault != FaultKind.FOUNDING) drawn = random.chance(percent);
             if (allowed.contains(fault) && (drawn || allowed.size() <= 3)) faults.add(fault);
         }
         var plan = new SeedPlan(

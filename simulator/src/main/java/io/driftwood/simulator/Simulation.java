@@ -14,6 +14,7 @@ import io.driftwood.simulator.collections.CollectionsWorkload;
 import io.driftwood.simulator.faults.FaultInjector;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
+import io.driftwood.simulator.founding.FoundingScene;
 import io.driftwood.simulator.workload.SimulatedProgram;
 import io.driftwood.simulator.workload.StaleReadScenario;
 import io.driftwood.simulator.workload.Workload;
@@ -46,6 +47,7 @@ public final class Simulation {
     private final @Nullable CollectionsWorkload collections;
     private final Oracle oracle;
     private final FaultInjector injector;
+    private final @Nullable FoundingScene founding;
 
     /** How much of an account is kept. It makes no difference to the run. */
     public enum Detail {
@@ -70,6 +72,9 @@ public final class Simulation {
         injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
         oracle.tapSweeps(this::sweeping);
         if (plan.relinks()) workload.beginRelinking();
+        founding = plan.faults().contains(FaultKind.FOUNDING)
+                ? new FoundingScene(world, net, random.split(), cluster, shadows, plan.latencyNs())
+                : null;
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 
@@ -121,6 +126,7 @@ public final class Simulation {
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
         await("placement never comes to rest", cluster::isAtRest);
+        if (founding != null) founding.play();
     }
 
     /** It leaves out the scenes that judge garbage under load, since the books cannot say which handles a collection holds. */

@@ -6,6 +6,19 @@ import org.agrona.collections.LongArrayList;
 
 /** What keeps objects alive from outside the heap, by the workload's own books and never by the library's. */
 public interface ExternalRoots {
+    ExternalRoots NONE = new ExternalRoots() {
+        @Override
+        public void forEachHeld(ObjLongConsumer<Object> holder) {}
+
+        @Override
+        public LongArrayList heldByTransactions() {
+            return new LongArrayList();
+        }
+
+        @Override
+        public void onReceived(LongConsumer listener) {}
+    };
+
     /** Gives each holder and what it holds: unexpired programs' handles, their calls' arguments, and tickets. */
     void forEachHeld(ObjLongConsumer<Object> holder);
 

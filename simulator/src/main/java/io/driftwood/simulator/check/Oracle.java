@@ -24,6 +24,7 @@ public final class Oracle implements ShardObserver {
     private Map<Long, Object> reached = Map.of();
 
     private long reachedAtEntry = -1;
+    private Set<Long> lost = Set.of();
     private long swept;
     private IntConsumer onSweep = _ -> {};
 
@@ -32,6 +33,11 @@ public final class Oracle implements ShardObserver {
         this.shadows = shadows;
         this.holders = holders;
         shadows.watch(this);
+    }
+
+    /** These may be reachable though they name no object, since they were lost before the cluster was founded. */
+    public void excuse(Set<Long> lostRefs) {
+        lost = lostRefs;
     }
 
     /** The listener is given the shard, whenever one commits part of a sweep. */
@@ -97,7 +103,7 @@ public final class Oracle implements ShardObserver {
         shadows.pins().forEachOrderedLong(ref -> visit(ref, "a pin", from, found));
         follow(from, found);
         for (int i = 0; i < found.size(); i++) {
-            if (!shadows.contains(found.getLong(i)))
+            if (!shadows.contains(found.getLong(i)) && !lost.contains(found.getLong(i)))
                 world.fail("a freed object is reachable", path(from, found.getLong(i)));
         }
         // Garbage may well point to what has been freed, so these are not checked.

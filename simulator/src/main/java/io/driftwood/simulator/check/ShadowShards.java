@@ -14,17 +14,20 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2IntHashMap;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +47,15 @@ public final class ShadowShards implements AutoCloseable {
     private long entries;
     private boolean compares = true;
     private ShardObserver watcher = ShardObserver.NONE;
+    private BiConsumer<Integer, Shard> afterEachEntry = (_, _) -> {};
+    private final Set<Long> freed = new HashSet<>();
+
+    /** Those of the cluster on whose data this one was founded. */
+    private @Nullable ShadowShards former;
 
     private static final class Shadow {
         final Shard shard;
-        final IntArrayList entryHashes = new IntArrayList();
+        final List<byte[]> entries = new ArrayList<>();
 
         /** What the digest was just before some of the entries. */
         final Map<Long, Long> digests = new HashMap<>();
@@ -63,6 +71,7 @@ public final class ShadowShards implements AutoCloseable {
             @Override
             public void freeing(long ref, boolean locally) {
                 freedUnseen.add(ref);
+                freed.add(ref);
                 watcher.freeing(ref, locally);
             }
         };
@@ -70,6 +79,39 @@ public final class ShadowShards implements AutoCloseable {
             throw new AssertionError("a shadow sends nothing");
         });
         this.context = new ShardContext(new Stillness(), nowhere, settings, relay, new MemoryBudget());
+    }
+
+    /** The shadows of a cluster that is founded on copies of these shards, of any time. */
+    public ShadowShards successor() {
+        var next = new ShadowShards(world, context.settings());
+        next.former = this;
+        return next;
+    }
+
+    /** @param count that of the first entry that a member applies. A checkpoint had those before it, so they were committed */
+    private Shadow begin(int id, long count) {
+        Shadow shadow = new Shadow(new Shard(new Bystander(id), context));
+        for (int i = 0; former != null && i < count - 1; i++) {
+            shadow.entries.add(former.entry(id, i));
+            shadow.shard.apply(Reader.of(shadow.entries.getLast()));
+        }
+        return shadow;
+    }
+
+    private byte[] entry(int shard, int place) {
+        Shadow shadow = shadows.get(shard);
+        return shadow != null
+                ? shadow.entries.get(place)
+                : Objects.requireNonNull(former).entry(shard, place);
+    }
+
+    /** The listener, in place of any before, is given a shard and its number whenever that has committed an entry. */
+    public void afterEachEntry(BiConsumer<Integer, Shard> listener) {
+        afterEachEntry = listener;
+    }
+
+    public boolean hasEverHad(long ref) {
+        return freed.contains(ref) || contains(ref);
     }
 
     /** The watcher is told of each free once, when it is first applied. */
@@ -90,14 +132,16 @@ public final class ShadowShards implements AutoCloseable {
             public void applying(int shard, long count, byte[] entry, int offset, int length) {
                 if (!compares) return;
                 if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
-                Shadow shadow = shadows.computeIfAbsent(shard, id -> new Shadow(new Shard(new Bystander(id), context)));
-                int hash = Arrays.hashCode(Arrays.copyOfRange(entry, offset, offset + length));
-                if (count == shadow.entryHashes.size() + 1) {
+                Shadow shadow = shadows.computeIfAbsent(shard, id -> begin(id, count));
+                byte[] bytes = Arrays.copyOfRange(entry, offset, offset + length);
+                if (count == shadow.entries.size() + 1) {
                     if (count % digestEvery == 0) shadow.digests.put(count, shadow.shard.digest());
-                    shadow.entryHashes.addInt(hash);
+                    shadow.entries.add(bytes);
                     entries++;
                     shadow.shard.apply(new Reader().wrap(entry, offset, length));
-                } else if (count > shadow.entryHashes.size() || shadow.entryHashes.getInt((int) count - 1) != hash) {
+                    afterEachEntry.accept(shard, shadow.shard);
+                } else if (count > shadow.entries.size()
+                        || !Arrays.equals(shadow.entries.get((int) count - 1), bytes)) {
                     world.fail(
                             "a committed entry was lost",
                             node + " applies another entry " + count + " of shard " + shard);
@@ -158,6 +202,11 @@ public final class ShadowShards implements AutoCloseable {
     /** Wherever it has moved to. False if it is not there, or is still a blank. */
     public boolean isImmutable(long ref) {
         return ObjectLayout.isImmutable(Bytes.i64(image(ref), 0));
+    }
+
+    /** Wherever it has moved to. */
+    public int typeOf(long ref) {
+        return ObjectLayout.type(Bytes.i64(image(ref), 0));
     }
 
     /** Wherever it has moved to. 0 if it has none. */

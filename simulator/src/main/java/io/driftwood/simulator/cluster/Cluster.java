@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines, and the latest that any member of the directory has applied. */
 public final class Cluster implements AutoCloseable {
-    static final String NAME = "simulated";
+    public static final String NAME = "simulated";
     private static final int SEEDS = 3;
 
     final World world;
@@ -34,6 +34,7 @@ public final class Cluster implements AutoCloseable {
     final ShadowShards shadows;
     final CopyWatch copies;
     final SimulatedNetwork net;
+    boolean watchesCopies = true;
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
@@ -84,6 +85,16 @@ public final class Cluster implements AutoCloseable {
                 .limit(SEEDS)
                 .map(machine -> machine.host().address())
                 .toList();
+    }
+
+    /** How many there have been, with those that are gone. */
+    public int machinesEver() {
+        return machines.size();
+    }
+
+    /** For a cluster that begins on disks which the {@link CopyWatch} has not seen filled, and gives up copies by a plan. */
+    public void ignoreCopies() {
+        watchesCopies = false;
     }
 
     /** All but those that are gone for good. */

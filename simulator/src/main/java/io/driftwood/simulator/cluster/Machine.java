@@ -102,7 +102,7 @@ public final class Machine {
             freedAsLeader.clear();
             cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
-            copies.afterTurn(cluster.map());
+            if (cluster.watchesCopies) copies.afterTurn(cluster.map());
             bound.afterTurn();
         });
         started.start();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine's disk, which outlives the node's processes. Each of them {@link #mount}s it. */
 public final class SimulatedDisk {
     /** Small, so that short writes can tear and a thousand nodes fit in memory. */
-    private static final int BLOCK_BYTES = 64;
+    public static final int BLOCK_BYTES = 64;
 
     private static final long HUNG_POLL_NS = 50_000_000;
 
@@ -69,6 +69,14 @@ public final class SimulatedDisk {
         copy.roomBytes = roomBytes;
         copy.setLatencyNs(minLatencyNs, maxLatencyNs);
         return copy;
+    }
+
+    /** Puts a file on the disk durably, in place of any of that name, while no node runs on it. */
+    public void put(String name, byte[] bytes) {
+        var file = new SimulatedFile();
+        file.write(0, ByteBuffer.wrap(bytes), bytes.length);
+        file.sync();
+        files.put(name, file);
     }
 
     /** Crashes, and loses everything. */

@@ -65,7 +65,9 @@ public enum FaultKind {
     /** After the storm: each of a shard's disks in turn is damaged under its running node, and then the power fails. */
     UNSEEN_DAMAGE,
     /** After the storm: a node's log loses the end of what it has synced, often in a power cut. */
-    LOST_END;
+    LOST_END,
+    /** At the very end: a new cluster is founded on the disks as they were in the storm, some of them older or lost. */
+    FOUNDING;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -80,7 +82,15 @@ public enum FaultKind {
     /** Whether it strikes at a moment, rather than lasting for a whole part of the run. */
     public boolean isStrike() {
         return switch (this) {
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
+            case DELAY,
+                    LOSS,
+                    DUPLICATION,
+                    REORDERING,
+                    CLEAN_OUTAGE,
+                    LOST_MAJORITY,
+                    DEPOSED_LEADER,
+                    LINK_CUT,
+                    FOUNDING -> false;
             default -> !isDiskScene();
         };
     }

@@ -1,0 +1,160 @@
+package io.driftwood.simulator.founding;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.founding.ShardCopy;
+import io.driftwood.node.ServerNode;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.simulator.check.ExternalRoots;
+import io.driftwood.simulator.check.Oracle;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.founding.Moments.Moment;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Ancestry;
+import io.driftwood.wire.Findings;
+import io.driftwood.wire.FoundingPhase;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.LongArrayList;
+
+/** The last act of a run. */
+public final class FoundingScene {
+    private static final long PATIENCE_NS = 60 * SECOND;
+
+    private final World world;
+    private final SeededRandom random;
+    private final Cluster first;
+    private final ShadowShards firstShadows;
+    private final long latencyNs;
+    private final Moments moments;
+
+    public FoundingScene(
+            World world,
+            SimulatedNetwork net,
+            SeededRandom random,
+            Cluster cluster,
+            ShadowShards shadows,
+            long latencyNs) {
+        this.world = world;
+        this.random = random;
+        this.latencyNs = latencyNs;
+        first = cluster;
+        firstShadows = shadows;
+        moments = new Moments(world, random.split(), cluster, shadows);
+        net.tapSends(moments::sent);
+    }
+
+    /** It ends the run's own cluster. */
+    public void play() {
+        if (world.violation() != null) return;
+        List<Moment> chosen = moments.choose();
+        first.close();
+        world.allowEvents(world.events() + 5_000_000);
+        try {
+            found(chosen, firstShadows, random.chance(20));
+        } catch (FoundingAudit.Over over) {
+            world.log("the audit is over");
+        }
+    }
+
+    /** @param isInterrupted whether this founding is given up half way, for another */
+    private void found(List<Moment> from, ShadowShards former, boolean isInterrupted) {
+        Remains remains = Remains.of(from, first.tuning().storage(), random);
+        Ancestry ancestry = remains.plan().map().ancestry();
+        world.log("A CLUSTER IS FOUNDED on " + remains.disks().keySet() + ": "
+                + remains.plan().sources());
+        world.count(ancestry.hasLoss() ? "founding: with a loss" : "founding: with no loss");
+        if (ancestry.emptied().length > 0) world.count("founding: a shard starts empty");
+        remains.mustHave().forEach((shard, end) -> {
+            ShardCopy source = remains.plan().sourceOf(shard);
+            if (source == null || LogPosition.ORDER.compare(source.end(), end) != 0)
+                world.fail("a founding passes over the best copy", "shard " + shard);
+        });
+        var net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
+        try (ShadowShards shadows = former.successor();
+                Cluster cluster = start(net, shadows, remains)) {
+            var check = new FoundingCheck(world, shadows, remains.plan().map());
+            var faults = new FoundingFaults(world, net, random.split(), cluster, latencyNs);
+            FoundingPhase last = isInterrupted ? FoundingPhase.values()[random.nextInt(4)] : FoundingPhase.OPEN;
+            BooleanSupplier isOpen = () ->
+                    cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
+            if (!world.runUntil(
+                    () -> isOpen.getAsBoolean() || (faults.phase() == last && hasSwitched(cluster)), PATIENCE_NS))
+                world.fail("a founding never ends", cluster.describe());
+            faults.end();
+            if (world.violation() != null) return;
+            if (isOpen.getAsBoolean()) {
+                audit(net, cluster, shadows, check, former);
+                return;
+            }
+            world.count("founding: on one that was interrupted");
+            Moment interrupted = Moment.of(cluster);
+            cluster.machines().forEach(Machine::destroy);
+            found(List.of(interrupted), shadows, false);
+        }
+    }
+
+    /** A node that is absent comes back with an empty disk, or never. */
+    private Cluster start(SimulatedNetwork net, ShadowShards shadows, Remains remains) {
+        var cluster = new Cluster(world, net, random.split(), first.tuning(), shadows, first.machinesEver());
+        cluster.ignoreCopies();
+        for (Machine machine : cluster.machines()) {
+            SimulatedDisk disk = remains.disks().get(machine.host().address());
+            if (disk != null) machine.replaceDisk(disk);
+            else if (random.chance(50)) machine.destroy();
+        }
+        return cluster;
+    }
+
+    /** A node has no members until its switch is over. */
+    private static boolean hasSwitched(Cluster cluster) {
+        return cluster.machines().stream()
+                .allMatch(machine ->
+                        machine.node() != null && !machine.node().members().isEmpty());
+    }
+
+    private void audit(
+            SimulatedNetwork net, Cluster cluster, ShadowShards shadows, FoundingCheck check, ShadowShards former) {
+        Findings findings = cluster.machines().stream()
+                .map(Machine::node)
+                .filter(node -> node != null && !node.map().ancestry().isFounding())
+                .map(ServerNode::directory)
+                .filter(Objects::nonNull)
+                .filter(directory -> directory.founding().phase() == FoundingPhase.OPEN)
+                .findFirst()
+                .orElseThrow()
+                .founding()
+                .findings();
+        check.opened(findings);
+        Oracle oracle = new Oracle(world, shadows, ExternalRoots.NONE);
+        oracle.excuse(check.lost);
+        oracle.garbage(new LongArrayList());
+        var program = new FoundingAudit(world, net, random.split(), cluster, shadows);
+        Ancestry ancestry = cluster.map().ancestry();
+        if (ancestry.era() == 0) program.checkTransactionsAreWhole();
+        program.readAll();
+        // A backup's cluster went on to make objects of its own, but that is another cluster, and they never meet.
+        program.allocate(ref -> ancestry.hasLoss() && (former.hasEverHad(ref) || firstShadows.hasEverHad(ref)));
+        program.close();
+        for (long endNs = world.nowNs() + PATIENCE_NS;
+                world.violation() == null
+                        && !oracle.garbage(new LongArrayList()).isEmpty();
+                world.runFor(50 * MS)) {
+            if (world.nowNs() >= endNs) world.fail("garbage stays in a founded cluster", cluster.describe());
+        }
+
+        for (long ref : shadows.objects())
+            if (shadows.typeOf(ref) == ObjectLayout.MESSAGE)
+                world.fail("a founded cluster withholds a message", Refs.format(ref));
+    }
+}
