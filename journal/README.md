@@ -58,6 +58,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Using the nodes that are added](elasticity.md) | Move only whole members, pool each node's memory, and send new objects where there is room | A cluster that had changed was refused at 25 to 50% of its memory, and now at 94 to 99% |
 | [A node that is gone for good](gone-for-good.md) | Name the node, and prove for each group that nothing is lost | One lost node took four forced recoveries, each with a false warning |
 | [Forced maps](forced-maps.md) | Begin on a survivor's disk, delete nothing that the map may lack, and hold cycles meanwhile | Forcing the directory had nodes delete intact shards |
+| [Founding](founding.md) | Restore, salvage and conversion make a new cluster on given copies, in logged phases. A loss begins a new era of references | Two bugs could only be made unlikely while a loss happened in a running cluster |
 | [Salvage](salvage.md) | Go on in place only on a proof that nothing is lost. To accept a loss makes a new cluster | Forced recovery touched 111 files, and bred 45 bugs |
 | [Status](status.md) | Say only what was reported, or who has not heard from whom | One cut link had it advise `recover` for a serving shard |
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |

@@ -3,6 +3,8 @@
 **Decision.** A restore is a command, which checks a whole backup offline and writes the directories of a new cluster: a new name, id and secret. A backup is
 still a plain copy of every stopped node's directory.
 
+What the command writes has since become the plan of a [founding](founding.md). Its checks of the backup are as they are described here.
+
 ## The problem
 
 A cluster that goes back in time gives out its terms, indexes, map versions, node and program ids, and generations again. Any node, disk or

@@ -1,7 +1,11 @@
 # forced-twice-types: if the roots' shard is forced twice into the same epoch, two types can get one number
 
 **Status.** Fixed, by removing its cause. No shard is forced on within a cluster any more. Two sites that each accept a loss [make two clusters](../salvage.md),
-with different ids and secrets, and nothing of one can reach the other (`SalvageTest`). What follows describes the design before that.
+with different ids and secrets, and nothing of one can reach the other (`SalvageTest`).
+Within one line of clusters, the [founding](../founding.md) waits for every shard, with all outboxes empty and no program running, and gathers the highest type number in use. That closes each case under "What is left".
+The tests are `TypesAfterALossTest`, which loses the registry twice and once wholly, and `FoundingStepsTest`. The planted bug is `founding-misses-messages`.
+
+What follows describes the design before that.
 
 **Found by** review of the fix for [tester-tools-16](tester-tools-16.md), and then on real processes. A tester found what the first fix left.
 

@@ -1,7 +1,11 @@
 # tester-tools-16: a shard that was forced twice into the same epoch gave one reference to two objects
 
 **Status.** Fixed, by removing its cause. No shard is forced on within a cluster any more. Two sites that each accept a loss [make two clusters](../salvage.md),
-with different ids and secrets, and nothing of one can reach the other (`SalvageTest`). What follows describes the design before that.
+with different ids and secrets, and nothing of one can reach the other (`SalvageTest`).
+Within one line of clusters, each loss begins a new era, which every node knows from the cluster's first map ([founding](../founding.md)). So nothing is drawn any more.
+The tests are `AfterALossTest.noReferenceIsGivenTwiceHoweverOftenAShardGoesBack`, `FoundingPlanTest`, and the simulator's foundings, which catch the planted bug `founding-same-era`.
+
+What follows describes the design before that.
 
 **Found by** a tester, on real processes.
 

@@ -1,7 +1,7 @@
 package io.driftwood.client;
 
 /**
- * A forced recovery that lost writes has left a change to a map half done, and the call needs that part of the map. It had
+ * A loss of writes before a salvage has left a change to a map half done, and the call needs that part of the map. It had
  * no effect, and will fail again. Copy what can be read into a new map, or restore a backup.
  */
 public final class DamagedException extends DriftwoodException {

@@ -178,19 +178,19 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().rootShard;
     }
 
-    /** The same for how many forced recoveries that shard has had, as last heard. */
-    public int rootEpoch() {
-        return engine().topology().rootEpoch;
+    /** The same for the era of the latest salvage that may have lost declarations of types, or 0. */
+    public int typesEra() {
+        return engine().topology().map.ancestry().typesEra();
     }
 
-    /** The same for whether any forced recovery may have lost writes. */
+    /** The same for how many type numbers were in use when the cluster was founded. */
+    public int reservedTypes() {
+        return engine().topology().map.ancestry().reservedTypes();
+    }
+
+    /** The same for whether any salvage may have lost writes. */
     public boolean hasHadLoss() {
-        return engine().topology().hasHadLoss;
-    }
-
-    /** The same for whether a directory that was forced on has yet to be told that every node has been started. */
-    public boolean awaitsNodes() {
-        return engine().topology().awaitsNodes;
+        return engine().topology().map.ancestry().era() > 0;
     }
 
     /** The same for whether this thread may make blocking calls. */

@@ -13,9 +13,7 @@ final class Topology {
     final ClusterMap map;
     final long cluster;
     final int rootShard;
-    final int rootEpoch;
-    final boolean hasHadLoss;
-    final boolean awaitsNodes;
+
     final List<Node> nodes;
     /** Whether any open shard is not full. */
     final boolean hasRoom;
@@ -27,9 +25,7 @@ final class Topology {
         this.map = map;
         cluster = map.cluster();
         rootShard = map.rootShard();
-        rootEpoch = map.ancestry().typesEra();
-        hasHadLoss = map.ancestry().era() != 0;
-        awaitsNodes = false;
+
         nodeOfShard = new int
                 [1
                         + map.shards().stream()

@@ -21,11 +21,6 @@ public record ExpiredPrograms(int highest, int[] live) {
         return (int) Math.min(highest + LOST_IDS, Integer.MAX_VALUE);
     }
 
-    /** Whether the other is from a directory that has been forced on since, which this one's has not heard of. */
-    public boolean isOvertakenBy(ExpiredPrograms other) {
-        return other.highest - highest > LOST_IDS / 2;
-    }
-
     public boolean excludes(int program) {
         return program <= highest && Arrays.binarySearch(live, program) < 0;
     }

@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 public interface GcLog {
     long term();
 
-    /** How many forced recoveries the shard has had. The heap learns of each from the next entry. */
-    int epoch();
-
     /** How large the heap may grow: the map's limit, or less if the members' disks are short (S9). */
     long limitBytes();
 

@@ -257,7 +257,7 @@ public final class Tracer {
     private void followEdges() {
         int locals = handOnRemote(edgeCount);
         edgeCount = 0;
-        boolean checksGenerations = scansGarbage || heap.epoch() > 0;
+        boolean checksGenerations = scansGarbage || heap.era() > 0;
         int whites = 0;
         for (int i = 0; i < locals; i++) {
             long ref = edges[i];

@@ -22,9 +22,6 @@ public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 48 << 10;
     private static final int LARGE_BYTES = 256;
 
-    /** H2: an epoch's counts begin below this. So each slot has at least as many left. */
-    public static final int EPOCH_STARTS = 1 << (Refs.COUNT_BITS - 1);
-
     /** So many reference fields come into the cache with the header. */
     private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
 
@@ -35,10 +32,7 @@ public final class Heap {
     /** Lets a sweep weigh its garbage without looking at each small object. */
     private final Bitmap large = new Bitmap();
 
-    private final UsedTypes usedTypes = new UsedTypes();
-
-    private int epoch;
-    private int epochStart;
+    private int baseGeneration;
     private long allocated;
     private long layoutVersion;
     private long extraBytes;
@@ -72,7 +66,7 @@ public final class Heap {
 
     /** Whether the reference is this shard's, is from an earlier era, and names no object. A live object may hold such a one. */
     public boolean isLost(long ref) {
-        return isLocal(ref) && Refs.era(ref) < epoch && !contains(ref);
+        return isLocal(ref) && Refs.era(ref) < era() && !contains(ref);
     }
 
     public long refAt(int slot) {
@@ -249,7 +243,7 @@ public final class Heap {
         // H6: a member that has loaded a checkpoint knows only the highest generation of these free slots.
         if (slot >>> 6 != lastWord) slots.level(slot >>> 6);
         allocated++;
-        return Refs.of(shard, slot, slots.occupy(slot, baseGeneration()));
+        return Refs.of(shard, slot, slots.occupy(slot, baseGeneration));
     }
 
     /** Returns the old value. */
@@ -288,7 +282,7 @@ public final class Heap {
         layoutVersion++;
         long place = entry >>> Slots.PLACE_SHIFT;
         int type = ObjectLayout.type(Bytes.i64(image, at));
-        usedTypes.note(type);
+
         int cellBytes = type == ObjectLayout.BLANK ? 0 : Pages.cellBytes(size);
         if (cellBytes != pages.cellBytesAt(place)) {
             pages.free(place);
@@ -340,28 +334,15 @@ public final class Heap {
         changeListener = listener;
     }
 
-    public UsedTypes usedTypes() {
-        return usedTypes;
+    /** That of the objects which it makes now. */
+    public int era() {
+        return baseGeneration >>> Refs.COUNT_BITS;
     }
 
-    public int epoch() {
-        return epoch;
-    }
-
-    public void raiseEpoch(int newEpoch) {
-        epoch = newEpoch;
-        epochStart = 0;
-    }
-
-    /** H2. Comes before the epoch's first object. */
-    public void startEpochAt(int count) {
-        if (count < 0 || count >= EPOCH_STARTS) throw new MalformedException("an epoch that starts at " + count);
-        epochStart = count;
-    }
-
-    /** Every new object's generation is above this. It never falls. */
-    public int baseGeneration() {
-        return (epoch << Refs.COUNT_BITS) + epochStart;
+    /** H2. From now on every new object's generation is above this, whatever its slot has had. It never falls. */
+    public void raiseBaseGeneration(int generation) {
+        if (generation >>> Refs.GENERATION_BITS != 0) throw new MalformedException("a generation of " + generation);
+        baseGeneration = Math.max(baseGeneration, generation);
     }
 
     public int objects() {
@@ -439,12 +420,11 @@ public final class Heap {
 
     /** What a checkpoint needs before any slot. */
     public void writeHead(Writer out) {
-        slots.writeHead(out.u8(epoch).i32(epochStart).i64(allocated));
+        slots.writeHead(out.i32(baseGeneration).i64(allocated));
     }
 
     public void readHead(Reader in) {
-        raiseEpoch(in.u8());
-        startEpochAt(in.i32());
+        raiseBaseGeneration(in.i32());
         allocated = in.i64();
         slots.readHead(in);
     }
@@ -473,16 +453,12 @@ public final class Heap {
         slots.restore(slot, entry);
         if ((entry & Slots.LIVE) == 0) return;
         replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
-        // A message's own type is in its cell.
-        if (type(slot) == ObjectLayout.CELL && ObjectLayout.longs(header(slot)) > 0)
-            usedTypes.note((int) getLong(slot, 0));
     }
 
     /** Begins a heap that goes on from another's references. Each of its slots is then to be adopted once. */
     public void inherit(int slotCount, int baseGeneration) {
         check(slots.end() == 0 && slotCount <= Refs.MAX_SLOTS, "only an empty heap inherits slots");
-        raiseEpoch(baseGeneration >>> Refs.COUNT_BITS);
-        startEpochAt(baseGeneration & ((1 << Refs.COUNT_BITS) - 1));
+        raiseBaseGeneration(baseGeneration);
         slots.extendTo(slotCount);
     }
 

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * The object table, which a reference indexes. Because of it an object can move or change size while its reference stays.
  *
  * <pre>
- * | place: 36 | frozen: 1 | live: 1 | generation: 24 |       generation = | epoch: 4 | count: 20 |
+ * | place: 36 | frozen: 1 | live: 1 | generation: 24 |       generation = | era: 4 | count: 20 |
  * </pre>
  *
  * Which slot is given out next depends only on replicated state, so every member makes the same references.
@@ -145,7 +145,7 @@ final class Slots {
     }
 
     /**
-     * H2. A forced recovery may have lost allocations whose references are still held elsewhere. It raises the base,
+     * H2. A loss may have undone allocations whose references are still held elsewhere. The era that follows it raises the base,
      * so that no generation given out afterwards can be one of theirs.
      */
     int occupy(int slot, int baseGeneration) {

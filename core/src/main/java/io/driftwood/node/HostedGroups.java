@@ -31,7 +31,6 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -148,15 +147,6 @@ final class HostedGroups {
             if (map.hasGivenUp(id) && (shard == null || shard.stats().allocated() == 0))
                 replication.place(id, new GroupPlacement(List.of(), member.epoch(), List.of()));
         }
-    }
-
-    /** H7. Of every copy here, whether or not its shard has a leader. */
-    BitSet usedTypes() {
-        BitSet all = new BitSet();
-        for (StateMachine machine : replication.machines()) {
-            if (machine instanceof Shard shard) shard.addUsedTypesTo(all);
-        }
-        return all;
     }
 
     List<NodeReport.MemberReport> report() {

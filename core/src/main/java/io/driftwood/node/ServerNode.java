@@ -293,7 +293,6 @@ public final class ServerNode implements Actor {
         else if (isHeld()) request.refuse(SalvageParty.FROZEN);
         else if (request.command() == AdminCommand.FOUND)
             membership.founder.handle(request, membership.salvage.formerNames());
-        else if (request.command() == AdminCommand.USED_TYPES) answerUsedTypes(request);
         else if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))
             request.answer(localStatus()::write);
@@ -318,12 +317,6 @@ public final class ServerNode implements Actor {
         } catch (IllegalArgumentException e) {
             request.refuse(String.valueOf(e.getMessage()));
         }
-    }
-
-    private void answerUsedTypes(AdminRequest request) {
-        HostedGroups groups = membership.groups();
-        byte[] bits = groups == null ? new byte[0] : groups.usedTypes().toByteArray();
-        request.answer(out -> out.raw(bits, 0, bits.length));
     }
 
     private static void showObject(AdminRequest request, Shard shard, long[] refs) {

@@ -101,6 +101,8 @@ final class FoundingSteps {
             if (!mayHaveLostWrites(shard) && !mayHaveLostWrites(prepared.home)) continue;
             for (LockTable.Lock lock : prepared.locks)
                 if (lock.isExclusive()) doubts.add(new Doubt(prepared.home, shard, lock.object()));
+            for (LockTable.ChannelLock lock : prepared.channelLocks)
+                doubts.add(new Doubt(prepared.home, shard, lock.channel()));
         }
         for (Outbox.Queue queue : state.outbox.queues()) {
             // The participant may have lost its prepare, and then the commit will find nothing to keep.

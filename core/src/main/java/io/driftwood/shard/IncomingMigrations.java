@@ -39,7 +39,7 @@ final class IncomingMigrations {
         Source source = sources.computeIfAbsent(shard, _ -> new Source());
         source.oldest = Math.max(source.oldest, move.oldest());
         while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
-            // Still pinned only if a forced recovery made the source forget the move.
+            // Still pinned only if the source has lost the move, and so only during a founding.
             unpin(source, source.arrivals.firstKey());
             source.arrivals.pollFirstEntry();
         }

@@ -500,10 +500,7 @@ final class Interpreter {
     }
 
     private void post(long blank) {
-        // X2. A forced recovery may have lost the blank, and then the commit would be confirmed and its object never
-        // made.
-        if (Refs.epoch(blank) < state.peers.epochOf(peer(Refs.shard(blank))))
-            throw new RequestFailure(Outcome.OUTBOX_FULL);
+        peer(Refs.shard(blank));
         state.home.post(blank, operands.posted(in));
     }
 

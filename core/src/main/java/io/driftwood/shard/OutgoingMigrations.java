@@ -23,9 +23,6 @@ final class OutgoingMigrations {
     /** So that one unreachable destination cannot take every place. */
     private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
 
-    /** A move's number is the count of moves, plus the heap's base generation shifted by this. */
-    private static final int BASE_SHIFT = 28;
-
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
@@ -51,11 +48,10 @@ final class OutgoingMigrations {
         if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
         // M2: the destination remembers every move since the oldest, which a third shard that is down can hold up.
         long oldest = oldestTo(destination);
-        long sinceOldest = (started - oldest) & ((1L << BASE_SHIFT) - 1);
-        if (oldest != 0 && sinceOldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
+
+        if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
             throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
-        long id = nextId();
-        started++;
+        long id = ++started;
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
         heap.setFrozen(slot, true);
         collector.departing(slot);
@@ -69,12 +65,7 @@ final class OutgoingMigrations {
     MoveOutcome outcomeOf(long id) {
         Move move = moves.get(id);
         if (move != null && move.stage == Move.Stage.SAVE) return MoveOutcome.UNDER_WAY;
-        return id < nextId() ? failed.outcomeOf(id) : MoveOutcome.FORGOTTEN;
-    }
-
-    /** H2: a forced recovery must not reuse the number of a move that it lost, or it would be given that move's copy. */
-    long nextId() {
-        return ((long) heap.baseGeneration() << BASE_SHIFT) + started + 1;
+        return id <= started ? failed.outcomeOf(id) : MoveOutcome.FORGOTTEN;
     }
 
     /** Takes back {@link #start}, in the same request. What it told the collector only keeps more alive. */

@@ -4,26 +4,22 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What a shard knows of the others. Its members' maps differ, so the log says. It is replicated. */
 final class Peers {
-    /** The epoch of each shard that is known to be open, which it then is for good. */
-    private final TreeMap<Integer, Integer> epochs = new TreeMap<>();
+    /** The shards that are known to be open, which they then are for the cluster's life. */
+    private final TreeSet<Integer> open = new TreeSet<>();
 
     private int rootShard;
 
     boolean isOpen(int shard) {
-        return epochs.containsKey(shard);
-    }
-
-    int epochOf(int shard) {
-        return epochs.getOrDefault(shard, 0);
+        return open.contains(shard);
     }
 
     /** A founded cluster may lack shards that the former one had. */
     void forgetAll() {
-        epochs.clear();
+        open.clear();
         rootShard = 0;
     }
 
@@ -35,27 +31,22 @@ final class Peers {
     /** The body of a {@link RecordKind#PEERS} record with what the map has to add. It is empty if there is nothing. */
     byte[] newsIn(ClusterMap map) {
         List<ClusterMap.ShardEntry> news = map.shards().stream()
-                .filter(entry ->
-                        entry.open() && (!isOpen(entry.id()) || map.ancestry().era() > epochOf(entry.id())))
+                .filter(entry -> entry.open() && !isOpen(entry.id()))
                 .toList();
         Writer out = new Writer();
         if (!news.isEmpty() || map.rootShard() != rootShard)
-            out.u16(map.rootShard())
-                    .list(
-                            news,
-                            (entry, to) -> to.u16(entry.id()).u8(map.ancestry().era()));
+            out.u16(map.rootShard()).list(news, (entry, to) -> to.u16(entry.id()));
         return out.toArray();
     }
 
     void write(Writer out) {
-        out.u16(rootShard)
-                .list(epochs.entrySet(), (entry, to) -> to.u16(entry.getKey()).u8(entry.getValue()));
+        out.u16(rootShard).list(open, (shard, to) -> to.u16(shard));
     }
 
     /** Adds a record, or all that was written. A new leader's map may be older than the last one's. */
     void read(Reader in) {
         int named = in.u16();
         if (named != 0) rootShard = named;
-        for (int left = in.count(3); left > 0; left--) epochs.merge(in.u16(), in.u8(), Math::max);
+        for (int left = in.count(2); left > 0; left--) open.add(in.u16());
     }
 }

@@ -89,19 +89,6 @@ final class ProposalBatcher implements GcLog {
     }
 
     @Override
-    public int epoch() {
-        return routes.map().ancestry().era();
-    }
-
-    /** H2. It can't wait for room: any entry would begin the epoch, and could make objects, without it. */
-    void startEpochAt(int count) {
-        check(proposed == 0 && closed.isEmpty() && isEmpty(), "H2: an epoch's start is its first record");
-        recordAt = entry.code(RecordKind.EPOCH_START).beginLength();
-        entry.i32(count);
-        endRecord();
-    }
-
-    @Override
     public @Nullable Writer beginRecord(int bytes) {
         return beginRecord(RecordKind.COLLECTOR, bytes, Priority.SYSTEM);
     }

@@ -5,7 +5,7 @@ import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 
 /**
- * What a shard's log entries are made of. An entry is {@code epoch:u8 clockMs:i64 limitBytes:i64} and then records,
+ * What a shard's log entries are made of. An entry is {@code era:u8 clockMs:i64 limitBytes:i64} and then records,
  * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on.
  */
 enum RecordKind implements Coded {
@@ -16,7 +16,7 @@ enum RecordKind implements Coded {
     /** The body of a MOVE_ACK frame, at the source. */
     MOVE_ACK(2),
     COLLECTOR(3),
-    /** {@code rootShard:u16 (shard:u16 epoch:u8)[]}: what the leader's map says of open shards, and the log has not yet. */
+    /** {@code rootShard:u16 shard:u16[]}: what the leader's map says of open shards, and the log has not yet. */
     PEERS(4),
     /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
     RESOLVED(5),
@@ -28,8 +28,7 @@ enum RecordKind implements Coded {
     INQUIRE(8),
     /** {@code move:i64}: its destination has not saved a copy in time, and the object stays here. */
     CALL_OFF(12),
-    /** {@code count:i32}: where the epoch's generations begin (H2). It is the first record of the epoch's first entry. */
-    EPOCH_START(13),
+
     /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. */
     WRITE_WITH_TOKEN(14),
     /** {@code cluster:i64}, the body of a STEP frame, and a bitmap of that cluster's shards. */

@@ -23,7 +23,6 @@ import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -190,7 +189,7 @@ public final class Shard implements StateMachine {
             case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
             case COLLECTOR -> state.collector.apply(record);
-            case EPOCH_START -> state.heap.startEpochAt(record.i32());
+
             case PEERS -> state.peers.read(record);
             case ENTER_STEP -> state.founding.enter(record, state);
             case PRUNE -> state.founding.prune(record, state);
@@ -246,8 +245,7 @@ public final class Shard implements StateMachine {
     }
 
     /**
-     * R5: a write runs once, and after its predecessor. A predecessor that the program has resolved has run, whatever
-     * this log says: after a forced recovery the log may have lost it.
+     * R5: a write runs once, and after its predecessor. A predecessor that the program has resolved is not waited for.
      */
     static boolean isNext(WriteMessage write, long last) {
         return write.number() > last && write.previous() <= Math.max(last, write.resolved());
@@ -312,11 +310,6 @@ public final class Shard implements StateMachine {
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
-    }
-
-    /** So may this. */
-    public void addUsedTypesTo(BitSet all) {
-        state.heap.usedTypes().addTo(all);
     }
 
     public boolean contains(long ref) {

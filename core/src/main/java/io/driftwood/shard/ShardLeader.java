@@ -49,7 +49,7 @@ final class ShardLeader {
     private final DeliverySender deliveries;
     private final LockMonitor lockMonitor;
     private final StuckMoves stuckMoves;
-    private final ForgottenMoves forgottenMoves;
+
     private final FoundingSteps founding;
     private final long startNs;
     private final long startClockMs;
@@ -75,7 +75,7 @@ final class ShardLeader {
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
         this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
-        // H2: a directory that knows nothing of this order may have forced the shard into the same epoch.
+
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
         this.inbox = new CollectorInbox(collector, context);
@@ -83,7 +83,7 @@ final class ShardLeader {
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
         this.stuckMoves = new StuckMoves(state, log, startNs);
-        this.forgottenMoves = new ForgottenMoves(state, routes, loop);
+
         this.founding = new FoundingSteps(state, log, context);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
@@ -130,7 +130,7 @@ final class ShardLeader {
             case MOVE_ACK -> {
                 var ack = MoveAckMessage.read(peek);
                 stuckMoves.answered(ack.sender(), loop.nanoTime());
-                forgottenMoves.acknowledged(ack);
+
                 if (state.outgoing.awaits(ack)) log.add(RecordKind.MOVE_ACK, body);
             }
             case STEP -> founding.asked(from, StepMessage.read(peek));
@@ -179,7 +179,7 @@ final class ShardLeader {
         if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());
         log.flush();
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
-        forgottenMoves.endTurn();
+
         keepTime();
     }
 

@@ -7,6 +7,7 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -59,11 +60,7 @@ final class ShardState implements RootProvider {
     void applyHeader(Reader entry) {
         observer.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
-        int epoch = entry.u8();
-        if (epoch > heap.epoch()) {
-            heap.raiseEpoch(epoch);
-            collector.giveUpCycle();
-        }
+        heap.raiseBaseGeneration(entry.u8() << Refs.COUNT_BITS);
         clockMs = Math.max(clockMs, entry.i64());
         long limitBytes = entry.i64();
         mutator.setLimit(limitBytes);

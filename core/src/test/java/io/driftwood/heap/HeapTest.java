@@ -143,11 +143,11 @@ class HeapTest {
     }
 
     @Test
-    void aNewEpochNeverRepeatsAReferenceThatWasLost() {
+    void aNewEraNeverRepeatsAReferenceThatWasLost() {
         Heap ahead = new Heap(1);
         long lost = ahead.create();
         ahead.close();
-        heap.raiseEpoch(1);
+        heap.raiseBaseGeneration(1 << Refs.COUNT_BITS);
         assertEquals(Refs.slot(lost), Refs.slot(heap.create()));
         assertFalse(heap.contains(lost));
     }

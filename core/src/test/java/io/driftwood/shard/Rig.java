@@ -98,15 +98,6 @@ final class Rig implements AutoCloseable {
         routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), map.directory(), shards, SHARD));
     }
 
-    void forceOtherShard() {
-        ClusterMap map = routes.map();
-        List<ClusterMap.ShardEntry> shards = map.shards().stream()
-                .map(shard -> new ClusterMap.ShardEntry(
-                        shard.id(), shard.nodes(), true, shard.limitBytes(), shard.id() == SHARD ? 0 : 1, new long[0]))
-                .toList();
-        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), map.directory(), shards, SHARD));
-    }
-
     Shard newMember() {
         return new Shard(new Log(), context);
     }

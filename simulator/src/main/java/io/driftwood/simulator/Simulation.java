@@ -72,7 +72,7 @@ public final class Simulation {
         injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
         oracle.tapSweeps(this::sweeping);
         if (plan.relinks()) workload.beginRelinking();
-        founding = plan.faults().contains(FaultKind.FOUNDING)
+        founding = collections == null && plan.faults().contains(FaultKind.FOUNDING)
                 ? new FoundingScene(world, net, random.split(), cluster, shadows, plan.latencyNs())
                 : null;
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
@@ -155,6 +155,7 @@ public final class Simulation {
         world.log("THE STORM BEGINS");
         injector.begin();
         world.runFor(plan.stormNs());
+        if (founding != null) founding.stormIsOver();
     }
 
     private void heal() {

@@ -17,11 +17,7 @@ public enum AdminCommand {
      * of another name. With {@code force}, a seed that is in no cluster will help to found one, until its process ends.
      */
     FOUND(true),
-    /**
-     * Answers a bitmap of the declared types that this node's copies have held since they were loaded, least bit first, from {@link
-     * ObjectLayout#FIRST_DECLARED_TYPE}. It is never redirected.
-     */
-    USED_TYPES(false),
+
     /** Answers a {@link FoundingReport}: how far the cluster's founding has come, and what it has found to be lost. */
     FOUNDING(true),
     /** Starts a cycle soon. */

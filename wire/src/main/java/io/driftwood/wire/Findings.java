@@ -33,7 +33,7 @@ public record Findings(
      * A transaction that was being committed on two shards, of which one may have lost writes. So it may have taken effect on
      * only one of them.
      *
-     * @param object one that it had written at the participant, or null if only its home remembers it
+     * @param object an object that it had written at the participant, or a channel that it had used there, or null if only its home remembers it
      */
     public record Doubt(int home, int participant, long object) {
         void write(Writer out) {

@@ -31,7 +31,7 @@ public enum Outcome implements Coded {
     LOCKED(11),
     /** An object is a blank, whose image is on its way from another shard (X4). Ask again shortly. */
     UNDELIVERED(12),
-    /** There is no room for a POST (X3), or its blank is from before a forced recovery. FILL the blank at its own shard instead. */
+    /** There is no room for a POST (X3). FILL the blank at its own shard instead. */
     OUTBOX_FULL(13),
     /** The COMMIT came too late: a participant has been told that the transaction aborted (X7). */
     ABORTED(14),

@@ -21,7 +21,7 @@ public final class Refs {
     public static final int MAX_SLOTS = 1 << 26;
     public static final int GENERATION_BITS = 24;
 
-    /** H2: a generation's other bits are the epoch that its shard had. */
+    /** H2: a generation's other bits are the era of its cluster. */
     public static final int COUNT_BITS = 20;
 
     private static final int NAMES = MAX_SHARD + 1;
@@ -48,11 +48,6 @@ public final class Refs {
 
     public static int generation(long ref) {
         return (int) ref & (1 << GENERATION_BITS) - 1;
-    }
-
-    /** How many forced recoveries its shard had had when the object was made. */
-    public static int epoch(long ref) {
-        return generation(ref) >>> COUNT_BITS;
     }
 
     /** H2: the {@link Ancestry#era} in which the object was made. */

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A forced recovery can undo one shard's part of a split or a merge, which breaks B1. The node may then claim keys that its parent
+ * A loss can undo one shard's part of a split or a merge, which breaks B1. The node may then claim keys that its parent
  * gives to another, or lack some that it gives to no other. Neither is mended: what it has beyond its bounds may be the only copy.
  *
  * <ul>
@@ -72,7 +72,7 @@ final class Damage {
     }
 
     private static DamagedException found(String part) {
-        return new DamagedException(part + " was damaged when a forced recovery lost writes, and stays so."
+        return new DamagedException(part + " was damaged when writes were lost before a salvage, and stays so."
                 + " Copy what can be read into a new map, or restore a backup");
     }
 }

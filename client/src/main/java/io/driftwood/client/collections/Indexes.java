@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.Lookup;
+import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
@@ -293,9 +294,8 @@ final class Indexes<V> implements AutoCloseable {
             if (Objects.equals(edit.found.join().value(), edit.expected)) continue;
             String what = "the index " + edit.index + " does not have the keys that its function gives. ";
             if (schema.heap().hasHadLoss())
-                throw new DamagedException(
-                        what + "A forced recovery may have lost writes to it or its map: drop the index, and"
-                                + " open the map again to build it anew. If the function has been changed, use another name");
+                throw new DamagedException(what + "A salvage may have lost writes to it or its map: drop the index, and"
+                        + " open the map again to build it anew. If the function has been changed, use another name");
             throw new DeclarationException(what + "If that has been changed, drop the index, and use another name");
         }
         for (Edit edit : edits) edit.changes.put(edit.key, edit.value);
@@ -385,7 +385,17 @@ final class Indexes<V> implements AutoCloseable {
     private boolean drop(Stored target) {
         if (target.merger == null) return false;
         // Emptied, since a program that has the index open would otherwise keep these values alive.
-        BTree tree = target.merger.tree;
+        try {
+            empty(target.merger.tree);
+        } catch (LostException | DamagedException e) {
+            // To drop it is the only way to mend it. Its other leaves go once no program has it open.
+        }
+        inTransaction(tx -> tx.setRef(header, 1 + Long.numberOfTrailingZeros(target.bit), null));
+        reload();
+        return true;
+    }
+
+    private void empty(BTree tree) {
         forEachLeaf((scope, key) -> scope.transact(tx -> {
             TreeNode leaf = tree.await(tree.read(new Source(tx), key, null));
             tx.raw()
@@ -393,9 +403,6 @@ final class Indexes<V> implements AutoCloseable {
                             leaf.ref(), TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high()));
             return leaf.high();
         }));
-        inTransaction(tx -> tx.setRef(header, 1 + Long.numberOfTrailingZeros(target.bit), null));
-        reload();
-        return true;
     }
 
     /** Each step gives the key to go on from. A split passes a leaf's tag on, so no key escapes. */

@@ -46,7 +46,7 @@ final class ListPages implements AutoCloseable {
     final int pageSize;
     final long initialSize;
 
-    // A list shrinks only in a loss, which ends this program (H5). So each of these stays true.
+    // A list shrinks only in a loss, which ends the cluster and so this program. So each of these stays true.
     final AtomicLong knownSize;
     final AtomicInteger fullPages;
 

@@ -14,11 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * A schema's numbers. They outlast its program, but are in doubt if that was evicted for a loss on the roots' shard (H5). Then the schema
- * gives the heap back the declarations that it knows, since other shards may have objects of those types, and declares its own again.
+ * A schema's numbers. They outlast its program, but are in doubt if that expired when the whole cluster restarted, which may have been on
+ * snapshots (F7). Then the schema gives the heap back the declarations that it knows, and declares its own again.
  */
 final class Redeclaring {
-    private static final String BEING_DECLARED = "the types are being declared again, after a forced recovery";
+    private static final String BEING_DECLARED = "the types are being declared again";
 
     private final Driftwood heap;
     private final List<RecordLayout> declared;
@@ -31,9 +31,9 @@ final class Redeclaring {
     private final Set<Integer> lookedUp = ConcurrentHashMap.newKeySet();
 
     /** The counts and the mark are from before the registry was read. */
-    private record Known(int rejoins, int epoch, int restartMark, TypeNumbers numbers) {}
+    private record Known(int rejoins, int restartMark, TypeNumbers numbers) {}
 
-    /** @param declare is run now, and again after each loss */
+    /** @param declare is run now, and again whenever the numbers are in doubt */
     Redeclaring(Driftwood heap, List<RecordLayout> declared, Supplier<List<TypeRegistry.Entry>> declare) {
         this.heap = heap;
         this.declared = declared;
@@ -43,11 +43,11 @@ final class Redeclaring {
 
     private Known read(List<TypeRegistry.Entry> remembered) {
         int rejoins = heap.rejoins();
-        int epoch = heap.rootEpoch();
+
         int restartMark = heap.restartMark();
         try {
             if (!remembered.isEmpty()) TypeRegistry.restore(heap, remembered);
-            return new Known(rejoins, epoch, restartMark, new TypeNumbers(declared, declare.get()));
+            return new Known(rejoins, restartMark, new TypeNumbers(declared, declare.get()));
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());
@@ -55,10 +55,7 @@ final class Redeclaring {
     }
 
     private boolean isInDoubt(Known now) {
-        // F7: the restart may have been on snapshots. A second past of one epoch has another directory, so another
-        // mark.
-        return now.rejoins != heap.rejoins()
-                && (now.epoch != heap.rootEpoch() || now.restartMark != heap.restartMark());
+        return now.rejoins != heap.rejoins() && now.restartMark != heap.restartMark();
     }
 
     TypeNumbers current() {
@@ -71,16 +68,16 @@ final class Redeclaring {
         // Asked first, so that the numbers are no older than the answer.
         boolean wasLookedUp = !lookedUp.isEmpty() && lookedUp.contains(number);
         TypeNumbers numbers = current();
-        if (!numbers.isUnsettled(number)) return numbers;
+        if (!numbers.isShort(number)) return numbers;
         if (heap.mayBlock()) return afresh();
         var unused = start().thenRun(() -> lookedUp.add(number));
         if (wasLookedUp) return numbers;
         throw new RefusedException(BEING_DECLARED);
     }
 
-    /** Only after a forced recovery does {@link #lookUp} have anything to do. */
+    /** Only after a loss does {@link #lookUp} have anything to do. */
     boolean mayNeedLookUp() {
-        return known.numbers.hasGap();
+        return known.numbers.hasShortLines();
     }
 
     /** Reads the registry again if any of these objects needs it, and then completes on the client's loop. */
@@ -88,7 +85,7 @@ final class Redeclaring {
         TypeNumbers numbers = known.numbers;
         Set<Integer> unsettled = new HashSet<>();
         tree.forEach(view -> {
-            if (numbers.isUnsettled(view.type())) unsettled.add(view.type());
+            if (numbers.isShort(view.type())) unsettled.add(view.type());
         });
         if (unsettled.isEmpty()) return CompletableFuture.completedFuture(tree);
         return start().handle((done, failure) -> failure)
@@ -119,7 +116,7 @@ final class Redeclaring {
 
     /** On a thread of its own, since the caller may be the client's loop. */
     private synchronized CompletableFuture<Void> start() {
-        // A reading that has begun may be from before the caller's line was put back.
+        // A reading that has begun may be from before the caller's line was vouched for.
         if (!isLatestWaiting) {
             latest = latest.exceptionally(toldToItsCallers -> null)
                     .thenRunAsync(this::readAgain, Redeclaring::onNewThread);

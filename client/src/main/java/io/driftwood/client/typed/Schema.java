@@ -53,7 +53,7 @@ public final class Schema {
     }
 
     /**
-     * The same, with your word that these records have every field that any program has added to any record. A forced recovery that may have
+     * The same, with your word that these records have every field that any program has added to any record. A salvage that may have
      * lost declarations makes {@link #declare} refuse to add fields until some program has called this.
      *
      * @param recoveries the number that the refusal gives. With any other this is only {@code declare}, so it does not vouch for a later loss
@@ -133,7 +133,14 @@ public final class Schema {
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
         checkIsNotShort(known, view);
         TypeRegistry.Entry entry = known.entryOf(view.type());
-        String found = "of an undeclared type";
+        boolean isLost = entry == null
+                ? heap.typesEra() > 0
+                        && view.type() >= TypeRegistry.FIRST_NUMBER
+                        && view.type() < TypeRegistry.FIRST_NUMBER + heap.reservedTypes()
+                : entry.isSkipped();
+        String found = isLost
+                ? "of a type whose declaration was lost. The untyped calls can read it"
+                : "of an undeclared type";
         if (entry != null && !entry.isSkipped())
             found = "a " + entry.name() + (layout == null ? ", which this schema does not declare" : "");
         throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
@@ -141,7 +148,7 @@ public final class Schema {
 
     private void checkIsNotShort(TypeNumbers known, View object) {
         TypeRegistry.Entry entry = known.entryOf(object.type());
-        if (entry != null && known.isShort(object.type())) throw TypeLines.notVouchedFor(entry, heap.rootEpoch());
+        if (entry != null && known.isShort(object.type())) throw TypeLines.notVouchedFor(entry, heap.typesEra());
     }
 
     /** A read that ends only when the client's loop can tell the types of what it found. */
@@ -201,8 +208,7 @@ public final class Schema {
 
     /** Whether some objects of the field's type may have a number that a lost declaration gave it. */
     boolean mayHaveOtherNumbers(Field<?, ?> field) {
-        // After two losses, even a line that was put back may have a twin that is not back yet.
-        return (numbers.current().mayHaveOtherLines(field.layout) || heap.rootEpoch() > 1) && heap.hasHadLoss();
+        return numbers.current().hasSeveralLines(field.layout);
     }
 
     /** The object's own number, which must be one of those of the field's type. */

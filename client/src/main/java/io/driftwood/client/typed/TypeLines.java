@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What declaring does to the registry's lines. A type has several if it was declared again before a lost one was put back. One rule
+ * What declaring does to the registry's lines. A type has several only in data from a release in which a running program could put a lost line back. One rule
  * holds however many it has: <b>a record reads and writes an object only if the object's own line lists all the record's fields.</b>
  * So a record adds its fields to each line of its type that may gain them, and does without the objects of the others.
  */
@@ -22,7 +22,7 @@ final class TypeLines {
 
     /**
      * @param entries are changed in place
-     * @param recoveries how many the roots' shard has had, or 0 if none can have lost anything
+     * @param recoveries see {@link io.driftwood.client.Driftwood#typesEra}
      * @param word see {@link Schema#declareAfterRecovery}. Or 0
      */
     TypeLines(List<Entry> entries, int recoveries, int word) {
@@ -74,7 +74,7 @@ final class TypeLines {
     }
 
     static DeclarationException notVouchedFor(Entry entry, int recoveries) {
-        return new DeclarationException(entry.name() + " gains a field, but a forced recovery may have lost one that"
+        return new DeclarationException(entry.name() + " gains a field, but a salvage may have lost one that"
                 + " objects already have in its place. The heap has " + entry.name() + "("
                 + String.join(", ", entry.fields()) + "). Once, call Schema.declareAfterRecovery(heap, " + recoveries
                 + ", ...) with the latest version of every record that had gained fields");

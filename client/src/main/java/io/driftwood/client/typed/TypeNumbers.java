@@ -20,13 +20,9 @@ final class TypeNumbers {
     /** The lines that lack only some fields at the end of one of these records. */
     private final BitSet shortLines = new BitSet();
 
-    /** The lines from here on are from after a forced recovery. */
-    private final int firstAfterGap;
-
     TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
         this.entries = entries;
-        firstAfterGap =
-                (int) entries.stream().takeWhile(entry -> !entry.isSkipped()).count();
+
         numberOfLayout = new int
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
         hasSeveralLines = new boolean[numberOfLayout.length];
@@ -43,18 +39,13 @@ final class TypeNumbers {
         }
     }
 
-    boolean hasGap() {
-        return firstAfterGap < entries.size();
+    boolean hasShortLines() {
+        return !shortLines.isEmpty();
     }
 
+    /** A later reading may give such a number a layout, once its line has been vouched for. */
     boolean isShort(int number) {
         return entryOf(number) != null && shortLines.get(number - TypeRegistry.FIRST_NUMBER);
-    }
-
-    /** Whether a later reading may give it a layout: when its line has been put back, or has been vouched for. */
-    boolean isUnsettled(int number) {
-        TypeRegistry.Entry entry = entryOf(number);
-        return entry != null && (entry.isSkipped() || isShort(number));
     }
 
     int numberOf(RecordLayout layout) {
@@ -63,9 +54,8 @@ final class TypeNumbers {
         return number;
     }
 
-    /** Whether it has another line, or was declared after a forced recovery and so perhaps in the lost entries too. */
-    boolean mayHaveOtherLines(RecordLayout layout) {
-        return numberOf(layout) - TypeRegistry.FIRST_NUMBER >= firstAfterGap || hasSeveralLines[layout.index];
+    boolean hasSeveralLines(RecordLayout layout) {
+        return layout.index < hasSeveralLines.length && hasSeveralLines[layout.index];
     }
 
     @Nullable

@@ -7,7 +7,6 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -17,17 +16,11 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.ObjIntConsumer;
-import java.util.random.RandomGenerator;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
@@ -57,7 +50,7 @@ final class TypeRegistry {
         /** No class or enum has this name. */
         static final Entry SKIPPED = new Entry("", false, 0, List.of());
 
-        /** A skipped line, which records a caller's word that no field is missing after so many forced recoveries. */
+        /** A skipped line, which records a caller's word that no field is missing after the loss that began that era. */
         static Entry vouching(int recoveries) {
             return new Entry("", false, recoveries, List.of());
         }
@@ -208,61 +201,19 @@ final class TypeRegistry {
      */
     static List<Entry> declare(
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
-        ObjIntConsumer<List<Entry>> declare = (entries, epoch) -> {
-            TypeLines lines = new TypeLines(entries, heap.hasHadLoss() ? epoch : 0, recoveries == epoch ? epoch : 0);
+        int era = heap.typesEra();
+        return change(heap, entries -> {
+            TypeLines lines = new TypeLines(entries, era, recoveries == era ? era : 0);
             for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
             for (Class<?> type : enums)
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
             lines.checkNewNames();
-        };
-        // Once, and before the registry is read again: else a type that another program has just declared looks like a
-        // lost one.
-        AtomicReference<@Nullable BitSet> used = new AtomicReference<>();
-        AtomicBoolean mustAsk = new AtomicBoolean();
-        ObjIntConsumer<List<Entry>> edit = (entries, epoch) -> {
-            List<Entry> before = List.copyOf(entries);
-            declare.accept(entries, epoch);
-            if (epoch == 0 || entries.equals(before)) return;
-            checkHasOnePast(heap, epoch);
-            int count = entries.size() - before.size();
-            if (count == 0) return;
-            // Declaring again, and not only moving the new lines, since those before a skipped one are held to more.
-            entries.clear();
-            entries.addAll(before);
-            BitSet taken = used.get();
-            if (taken == null) {
-                mustAsk.set(true);
-                return;
-            }
-            entries.addAll(
-                    Collections.nCopies(firstUnused(taken, before.size(), count) - before.size(), Entry.SKIPPED));
-            declare.accept(entries, epoch);
-        };
-        List<Entry> declared = change(heap, edit);
-        if (!mustAsk.get()) return declared;
-        used.set(TypesInUse.askNodes(heap));
-        return change(heap, edit);
+        });
     }
 
-    /** H7. Where so many lines can begin, and none have the number of an object that a lost line described. */
-    static int firstUnused(BitSet used, int from, int count) {
-        int first = from;
-        for (int next = used.nextSetBit(first); next >= 0 && next < first + count; next = used.nextSetBit(first))
-            first = next + 1;
-        return first;
-    }
-
-    /** Nodes that the directory has not heard from may have forced the roots' shard too, and would give out the same numbers. */
-    private static void checkHasOnePast(Driftwood heap, int epoch) {
-        // The epoch first: a map that has it is no older than the recovery.
-        if (epoch > heap.rootEpoch() || heap.awaitsNodes())
-            throw new RefusedException("no type can be added or changed just after a forced recovery, nor until"
-                    + " 'driftwood recover --all-started --force' if the status asks for that");
-    }
-
-    /** Puts back what a forced recovery has taken from lines that were read before it. */
+    /** Puts back what a cluster that has gone back to snapshots lacks of lines that were read before that. */
     static void restore(Driftwood heap, List<Entry> remembered) {
-        change(heap, (entries, epoch) -> putBack(entries, remembered));
+        change(heap, entries -> putBack(entries, remembered));
     }
 
     static void putBack(List<Entry> entries, List<Entry> remembered) {
@@ -273,40 +224,35 @@ final class TypeRegistry {
         }
     }
 
-    /** The registry is kept on the roots' shard, so the two are lost together, and its reference has that shard's epoch. */
-    private static List<Entry> change(Driftwood heap, ObjIntConsumer<List<Entry>> edit) {
+    private static List<Entry> change(Driftwood heap, Consumer<List<Entry>> edit) {
         try (Scope scope = heap.scope()) {
-            int epoch = heap.rootEpoch();
             while (true) {
                 Ref current = scope.getRoot(ROOT);
                 List<Entry> known = current == null ? List.of() : parse(scope.read(current));
-                int writtenIn =
-                        current == null || current.homeShard() != heap.rootShard() ? 0 : Refs.epoch(current.id());
-                List<Entry> withGap = skipLostLines(known, epoch - writtenIn, ThreadLocalRandom.current());
+                // The registry is an object of the roots' shard, so its reference shows whether it is from before the
+                // loss.
+                int writtenIn = current == null ? 0 : Refs.era(current.id());
+                List<Entry> withGap = writtenIn < heap.typesEra() ? skipLostLines(known, heap.reservedTypes()) : known;
                 List<Entry> wanted = new ArrayList<>(withGap);
-                edit.accept(wanted, epoch);
+                edit.accept(wanted);
                 if (wanted.equals(withGap)) return known;
                 if (wanted.size() > Limit.DECLARED_TYPES.max())
                     throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
                 byte[][] lines = wanted.stream().map(Entry::toBytes).toArray(byte[][]::new);
                 Ref next = scope.allocate(
                         Place.onShard(heap.rootShard()), Draft.of(TYPE).bytes(lines));
-                if (Refs.epoch(next.id()) != epoch) epoch = Refs.epoch(next.id());
-                else if (scope.compareAndSetTypes(current, next)) return wanted;
+                if (scope.compareAndSetTypes(current, next)) return wanted;
             }
         }
     }
 
     /**
-     * A forced recovery may have lost declarations whose numbers are in use. So each skips an eighth of those that are left, and up
-     * to half as many again, so that two recoveries from the same registry seldom go on from the same place.
+     * H7. Objects may have the numbers of lines that were lost, so those are never given again. One line at least is skipped, since
+     * that marks the lines before it as ones that may have lost fields.
      */
-    static List<Entry> skipLostLines(List<Entry> known, int recoveries, RandomGenerator random) {
+    static List<Entry> skipLostLines(List<Entry> known, int numbersInUse) {
         List<Entry> entries = new ArrayList<>(known);
-        for (int i = 0; i < recoveries; i++) {
-            int eighth = (Limit.DECLARED_TYPES.max() - entries.size()) / 8;
-            entries.addAll(Collections.nCopies(eighth + random.nextInt(eighth / 2 + 1), Entry.SKIPPED));
-        }
+        entries.addAll(Collections.nCopies(Math.max(1, numbersInUse - known.size()), Entry.SKIPPED));
         return entries;
     }
 

@@ -44,7 +44,7 @@ class TypeLinesTest {
     }
 
     private void loseAllBut(List<Entry> kept) {
-        registry = TypeRegistry.skipLostLines(kept, 1, new Random(1));
+        registry = TypeRegistry.skipLostLines(kept, 600);
         recoveries++;
     }
 

@@ -228,7 +228,7 @@ public final class Coordinator {
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
-            case USED_TYPES, SALVAGE -> request.refuse("That is a question for each node.");
+            case SALVAGE -> request.refuse("That is a question for each node.");
             case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
         }
     }

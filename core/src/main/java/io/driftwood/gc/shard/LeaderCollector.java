@@ -93,19 +93,6 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     @Override
     public void command(GcCommand command, long verdictTerm, Consumer<ShardGcStatus> reply) {
-        // G7. A forced recovery may have lost acknowledged marks. Any entry of the new epoch gives the cycle up.
-        if (log.epoch() > heap.epoch()) {
-            if (mayLogCommand() && proposeToForgetBoundary()) afterCommand(() -> command(command, verdictTerm, reply));
-            return;
-        }
-        // G3. Programs of a forced directory may hold objects here, and this coordinator has not asked for their roots.
-        // It is answered only once the cycle is over, or its verdict could come first.
-        if (command instanceof GcCommand.Trace trace
-                && isNextStep(trace)
-                && trace.fence().isOvertakenBy(state.expired())) {
-            sweeper.proposeEnd(Phase.GAVE_UP);
-            return;
-        }
         boolean mustBeLogged = switch (command) {
             case GcCommand.Poll _ -> false;
             case GcCommand.Open _ -> true;

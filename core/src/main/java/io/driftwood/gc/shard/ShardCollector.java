@@ -130,7 +130,7 @@ public final class ShardCollector {
         state.forgetBoundary();
     }
 
-    /** G7: a forced recovery may have lost part of the cycle's state. */
+    /** G7: for a founding. No coordinator will ever finish the cycle, or end its outage. */
     public void giveUpCycle() {
         forgetBoundary();
         end(Phase.GAVE_UP);

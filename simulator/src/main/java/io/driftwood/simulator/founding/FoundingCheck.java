@@ -50,7 +50,7 @@ final class FoundingCheck implements ShardObserver {
         if (!shard.hasEnteredFoundingOf(map.cluster()) || !entered.add(id)) return;
         for (long ref : shard.objects()) {
             givenImages.put(ref, image(ref));
-            if (shard.hasUndecidedWrites(ref)) givenLocked.add(ref);
+            if (shard.hasUndecidedWrites(ref) && typeOf(image(ref)) != ObjectLayout.CELL) givenLocked.add(ref);
         }
         for (long ref : shard.undeliveredObjects()) givenPosts.add(ref);
         if (shard.preparedTransactions() > 0) world.count("founding: on a prepared transaction");
@@ -80,6 +80,7 @@ final class FoundingCheck implements ShardObserver {
             if (shard == null || !entered.contains(entry.id())) fail("a shard was left out", entry.id());
             else if (shard.preparedTransactions() + shard.undeliveredBytes() + shard.unfinishedMoves() > 0)
                 fail("a shard is not settled", entry.id());
+            else if (shard.leasedMessages() > 0) fail("a message is still leased", entry.id());
             else if (shard.hasTransitPins()) fail("a move or a transaction has left a pin", entry.id());
         }
         givenImages.forEach((ref, image) -> checkGiven(ref, image, findings));

@@ -13,6 +13,7 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.message.StepMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Crashes, power cuts, cut links and lost frames, aimed at the switch and at each phase of a founding. No disk is harmed. */
@@ -25,6 +26,9 @@ final class FoundingFaults {
     private final int percent;
     private int strikesLeft;
 
+    /** The next frame of this type is held up for a while, with all that follow it. */
+    private @Nullable MessageType slowType;
+
     /** The latest that a shard has been asked for. It is null while the shards are still being copied. */
     private @Nullable FoundingPhase phase;
 
@@ -36,6 +40,9 @@ final class FoundingFaults {
         this.latencyNs = latencyNs;
         percent = random.oneOf(1, 3, 10);
         strikesLeft = random.oneOf(0, 2, 4, 8);
+        if (random.chance(50))
+            slowType =
+                    random.pick(List.of(MessageType.DELIVER, MessageType.INQUIRE, MessageType.MOVE, MessageType.PROBE));
         int perMille = random.oneOf(0, 0, 20);
         net.profile(new NetworkProfile(latencyNs, perMille, perMille, perMille, new long[256]));
         net.tapSends(this::sent);
@@ -54,6 +61,11 @@ final class FoundingFaults {
     private void sent(FrameInFlight frame) {
         MessageType type = frame.type();
         if (type == MessageType.STEP) phase = StepMessage.read(frame.body()).phase();
+        // Otherwise the shards have settled before the coordinator has logged its next step, whether it waits or not.
+        if (type == slowType) {
+            slowType = null;
+            world.after(random.spread(200 * MS, 2000 * MS), net.stall(each -> each.type() == type));
+        }
         boolean isCue = switch (type) {
             case STEP_DONE, PROBE, PROBE_ACK, DELIVER, INQUIRE, MOVE, MOVE_ACK -> true;
             case STEP -> random.chance(10);

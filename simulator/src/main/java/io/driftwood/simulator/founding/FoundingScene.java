@@ -54,10 +54,15 @@ public final class FoundingScene {
         net.tapSends(moments::sent);
     }
 
+    public void stormIsOver() {
+        moments.end();
+    }
+
     /** It ends the run's own cluster. */
     public void play() {
         if (world.violation() != null) return;
         List<Moment> chosen = moments.choose();
+        if (chosen.isEmpty()) return;
         first.close();
         world.allowEvents(world.events() + 5_000_000);
         try {
@@ -94,7 +99,7 @@ public final class FoundingScene {
             faults.end();
             if (world.violation() != null) return;
             if (isOpen.getAsBoolean()) {
-                audit(net, cluster, shadows, check, former);
+                audit(net, cluster, shadows, check);
                 return;
             }
             world.count("founding: on one that was interrupted");
@@ -123,8 +128,7 @@ public final class FoundingScene {
                         machine.node() != null && !machine.node().members().isEmpty());
     }
 
-    private void audit(
-            SimulatedNetwork net, Cluster cluster, ShadowShards shadows, FoundingCheck check, ShadowShards former) {
+    private void audit(SimulatedNetwork net, Cluster cluster, ShadowShards shadows, FoundingCheck check) {
         Findings findings = cluster.machines().stream()
                 .map(Machine::node)
                 .filter(node -> node != null && !node.map().ancestry().isFounding())
@@ -143,8 +147,10 @@ public final class FoundingScene {
         Ancestry ancestry = cluster.map().ancestry();
         if (ancestry.era() == 0) program.checkTransactionsAreWhole();
         program.readAll();
-        // A backup's cluster went on to make objects of its own, but that is another cluster, and they never meet.
-        program.allocate(ref -> ancestry.hasLoss() && (former.hasEverHad(ref) || firstShadows.hasEverHad(ref)));
+        // With no loss, what the first cluster made later is nothing to this one, as after a restore. Nor is what it
+        // made once the run
+        // had salvaged it: that was a third cluster, and no two ever meet.
+        program.allocate(ref -> ancestry.hasLoss() && Refs.era(ref) == 0 && firstShadows.hasEverHad(ref));
         program.close();
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.violation() == null

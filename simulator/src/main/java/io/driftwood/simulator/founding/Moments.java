@@ -60,9 +60,15 @@ final class Moments {
         notBeforeNs = world.nowNs() + random.spread(MS, 2000 * MS);
     }
 
-    /** A few, oldest first. If the run has had none, it is the present one. */
+    /** Afterwards the run may salvage its cluster, and the disks would then be those of another. */
+    void end() {
+        if (taken.isEmpty() && cluster.map().rootShard() != 0) taken.add(Moment.of(cluster));
+        notBeforeNs = Long.MAX_VALUE;
+    }
+
+    /** A few, oldest first. There are none if the cluster formed only after the storm. */
     List<Moment> choose() {
-        if (taken.isEmpty()) return List.of(Moment.of(cluster));
+        if (taken.isEmpty()) return List.of();
         int end = Math.min(taken.size(), 2 + random.nextInt(taken.size()));
         return List.copyOf(taken.subList(Math.max(0, end - random.oneOf(2, 2, 3, MAX_MOMENTS)), end));
     }

@@ -179,6 +179,8 @@ public final class ClusterMapCache {
 
     /** Whether the cluster can take requests. */
     public boolean hasOpenRootShard() {
+        // H7: only the map that ends a founding says which type numbers are in use.
+        if (routes.map().ancestry().isFounding()) return false;
         ClusterMap map = routes.map();
         return map.shards().stream()
                 .anyMatch(shard -> shard.id() == map.rootShard() && shard.open() && shard.nodes().length > 0);

@@ -288,8 +288,8 @@ public final class Dispatcher implements OutcomeHandler {
     /**
      * It keeps its own place, since other requests may leave hints that are out of date.
      *
-     * @param gone null, or a location that was found empty before this search set out from home. If the way still leads there, a forced
-     *     recovery has lost the object
+     * @param gone null, or a location that was found empty before this search set out from home. If the way still leads there, the
+     *     home is garbage that a forged or expired reference names
      */
     private void follow(long home, long from, long gone, long deadlineNs, Caller<Long> caller) {
         ObjectProbe probe = new ObjectProbe(home, from) {

@@ -1,0 +1,141 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Field;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapName;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** H7. The roots' shard loses declarations, while another shard keeps objects of those types. */
+@Timeout(180)
+class TypesAfterALossTest {
+    record Apples(long count) {}
+
+    record Pears(long count) {}
+
+    record Plums(long count) {}
+
+    record Quinces(long count) {}
+
+    @HeapName("Parcel")
+    record Parcel(long id) {}
+
+    @HeapName("Parcel")
+    record WeighedParcel(long id, long kilos) {}
+
+    @HeapName("Parcel")
+    record PricedParcel(long id, long cents) {}
+
+    @HeapName("Parcel")
+    record WholeParcel(long id, long kilos, long cents) {}
+
+    private static final Duration LIFE = Duration.ofMinutes(10);
+
+    private final LossyCluster cluster = new LossyCluster();
+    private final Place healthy = Place.onShard(cluster.otherShard);
+    private final List<byte[]> tickets = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private void declareAndMake(Record value) {
+        Schema schema = Schema.declare(cluster.connect(), value.getClass());
+        Scope scope = schema.scope().raw();
+        tickets.add(scope.issueTicket(scope.allocate(healthy, schema.encode(value)), LIFE));
+    }
+
+    /** Both losses take the registry back to the same state. */
+    @Test
+    void noTypeGetsTheNumberOfAnObjectOfAnyLostTime() {
+        declareAndMake(new Plums(1));
+        cluster.lose(cluster.rootShard, () -> declareAndMake(new Apples(111)));
+        cluster.lose(cluster.rootShard, () -> declareAndMake(new Pears(222)));
+        declareAndMake(new Quinces(333));
+
+        TypedScope scope = Schema.declare(cluster.connect(), Plums.class, Apples.class, Pears.class, Quinces.class)
+                .scope();
+        List<Ref> objects = tickets.stream().map(scope.raw()::redeem).toList();
+        assertEquals(
+                4,
+                Set.copyOf(objects.stream()
+                                .map(ref -> scope.raw().read(ref).type())
+                                .toList())
+                        .size());
+        assertEquals(new Plums(1), scope.get(Handle.of(Plums.class, objects.getFirst())));
+        assertEquals(new Quinces(333), scope.get(Handle.of(Quinces.class, objects.getLast())));
+        for (Ref undeclared : objects.subList(1, 3)) {
+            for (Class<?> type : List.of(Plums.class, Apples.class, Pears.class, Quinces.class)) {
+                var wrong = assertThrows(WrongTypeException.class, () -> scope.get(Handle.of(type, undeclared)));
+                assertTrue(String.valueOf(wrong.getMessage()).contains("whose declaration was lost"));
+            }
+            assertThrows(
+                    WrongTypeException.class,
+                    () -> scope.set(Handle.of(Pears.class, undeclared), Field.of(Pears::count), 0L));
+        }
+        assertEquals(111, scope.raw().getLong(objects.get(1), 0));
+    }
+
+    @Test
+    void norOfAMessageThatIsWaitingWhenTheWholeRegistryIsLost() throws InterruptedException {
+        Driftwood before = cluster.connect();
+        Schema.declare(before, Plums.class, Quinces.class);
+        TypedScope sender = Schema.declare(before, Apples.class).scope();
+        Ref channel = sender.raw().openChannel(healthy, 4);
+        sender.send(channel, new Apples(111));
+        byte[] ticket = sender.raw().issueTicket(channel, LIFE);
+        cluster.loseAllOf(cluster.rootShard);
+
+        Schema schema = Schema.declare(cluster.connect(), Pears.class);
+        Scope scope = schema.scope().raw();
+        int apples =
+                scope.receive(scope.redeem(ticket), LIFE).orElseThrow().view().type();
+        int pears = scope.read(scope.allocate(schema.encode(new Pears(0)))).type();
+        assertTrue(pears > apples, pears + " after " + apples);
+    }
+
+    @Test
+    void aFieldThatWasLostIsNotTakenForAnother() {
+        Schema.declare(cluster.connect(), Parcel.class);
+        cluster.lose(cluster.rootShard, () -> declareAndMake(new WeighedParcel(7, 24)));
+
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Parcel.class, Pears.class);
+        assertThrows(DeclarationException.class, () -> Schema.declare(later, PricedParcel.class));
+        assertThrows(DeclarationException.class, () -> Schema.declareAfterRecovery(later, 2, PricedParcel.class));
+        Schema.declareAfterRecovery(later, 1, WeighedParcel.class);
+        TypedScope scope = Schema.declare(later, WholeParcel.class).scope();
+        assertEquals(
+                new WholeParcel(7, 24, 0),
+                scope.get(Handle.of(WholeParcel.class, scope.raw().redeem(tickets.getFirst()))));
+    }
+
+    @Test
+    void aLossOnAnotherShardLeavesTheTypesAlone() {
+        Schema.declare(cluster.connect(), Parcel.class);
+        cluster.loseAllOf(cluster.otherShard);
+
+        TypedScope scope =
+                Schema.declare(cluster.connect(), WeighedParcel.class).scope();
+        var parcel = new WeighedParcel(7, 24);
+        assertEquals(parcel, scope.get(scope.allocate(WeighedParcel.class, parcel)));
+    }
+}

@@ -1,0 +1,84 @@
+package io.driftwood.system;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands tell an operator who has lost every copy of a shard. */
+@Timeout(600)
+class LossReportTest {
+    @Test
+    void salvageGetAndWhyEachSayThatAnObjectIsLost(@TempDir Path directory) {
+        var driftwood = new Commands(directory);
+        try (LocalCluster cluster =
+                LocalCluster.start(PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), 6))) {
+            cluster.awaitSettled(Duration.ofMinutes(2));
+            ClusterStatus.Group doomed;
+            String lost;
+            String holder;
+            try (Driftwood heap = Driftwood.connect(cluster.options());
+                    Scope scope = heap.scope()) {
+                doomed = apartFrom(heap.rootShard(), cluster.status());
+                Ref object = scope.allocate(Place.onShard(doomed.id()), Draft.of());
+                Ref order = scope.allocate(
+                        Place.onShard(heap.rootShard()), Draft.of().refs(object));
+                scope.setRoot("order", order);
+                scope.setRoot("direct", object);
+                lost = Refs.format(object.id());
+                holder = Refs.format(order.id());
+            }
+            int[] numbers = IntStream.of(doomed.nodes()).map(cluster::numberOf).toArray();
+            IntStream.of(numbers).forEach(cluster::kill);
+            String seeds = " --seeds "
+                    + join(IntStream.rangeClosed(1, 6)
+                            .mapToObj(cluster::address)
+                            .toArray());
+            String salvage = "salvage --cluster second" + seeds + " --without "
+                    + join(IntStream.of(doomed.nodes()).boxed().toArray());
+            Matcher accept =
+                    Pattern.compile("--force --accept-loss [0-9,]*[0-9]").matcher(driftwood.succeeds(salvage));
+            assertTrue(accept.find());
+
+            driftwood.succeeds(
+                    salvage + " " + accept.group(),
+                    "no copy left, and are now empty",
+                    lost,
+                    "the named root \"direct\"",
+                    "reference 0 of " + holder,
+                    "No map or list with a name is damaged.");
+            driftwood.fails("get direct" + seeds, "The object is lost");
+            driftwood.succeeds("get order" + seeds, lost);
+            driftwood.succeeds("why " + lost + seeds, "The object is lost", "is still reached from the named root");
+        }
+    }
+
+    private static ClusterStatus.Group apartFrom(int shard, ClusterStatus status) {
+        int[] nodes = status.shards().get(shard - 1).nodes();
+        return status.shards().stream()
+                .filter(other -> IntStream.of(other.nodes())
+                        .noneMatch(node -> IntStream.of(nodes).anyMatch(each -> each == node)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String join(Object[] words) {
+        return Arrays.stream(words).map(String::valueOf).collect(Collectors.joining(","));
+    }
+}
