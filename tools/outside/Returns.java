@@ -12,7 +12,6 @@ final class Returns {
     private static final String PREFIX = "tray-";
     private static final Duration WAIT = Duration.ofSeconds(1);
 
-
     private final long number;
     private final Ref channel;
 
@@ -21,7 +20,7 @@ final class Returns {
         this.channel = channel;
     }
 
-    /** Some messages are too large to go back in one request. Some carry the only reference to a ring. */
+    /** Some messages are large. Some carry the only reference to a ring. */
     private static Returns fill(World world, Scope scope, Place place) {
         Returns tray = new Returns(Call.newId(), new Call("tray", "open").writing().run(() -> scope.openChannel(place, 16)));
         new Call("tray", "name").writing().run(() -> scope.replaceRoot(PREFIX + tray.number, tray.channel));
@@ -50,11 +49,11 @@ final class Returns {
                 Returns same = find(theirs, PREFIX + tray.number);
                 for (int left = Program.dice(3); left > 0; left--) same.receive(theirs);
                 same.giveUp(theirs);
-                if (isRival) tray.receive(scope);
+                if (isRival) Mail.take(tray.receiving().with("rival", true), scope, tray.channel, 100, -1);
                 if (Program.dice(2) == 0) theirs.close();
             }
         } finally {
-            other.close();
+            Mail.close(other);
         }
         tray.drain(scope);
     }

@@ -1,4 +1,4 @@
-"""Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
+"""Programs that leave with messages that they have leased for nobody, and collections that are deleted under their writers."""
 import signal
 import time
 from nemesis import LEASE, Nemesis
@@ -23,7 +23,7 @@ class Leaving(Nemesis):
             self._leave("closes", trouble)
 
     def exit_with_kept_messages(self):
-        """It leaves closing to the JVM's exit. A bare one has no handler of uncaught exceptions."""
+        """It leaves closing to the JVM's exit."""
         for trouble in ("nothing wrong", "its leader killed", "a short cut", "no network"):
             self._leave("bare-exits", trouble)
         self._leave("exits", "no network")
@@ -35,7 +35,7 @@ class Leaving(Nemesis):
         self._leave("bare-exits", "an eviction behind it")
 
     def cut_off_in_mid_take(self):
-        """One program closes and two exit, behind a cut that began while they were giving up receives. They may wait for the cut to end."""
+        """One program closes and two exit, behind a cut that began while they were giving up receives."""
         self._leave_restless(self.dice.choice(["no network", "no answers"]))
 
     def expire_in_mid_take(self):
