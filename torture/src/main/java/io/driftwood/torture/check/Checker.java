@@ -53,6 +53,7 @@ public final class Checker {
         for (List<Call> calls : history.byKey(LoadNames.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
         ParcelCheck.check(history.of(LoadNames.PARCEL)).ifPresent(violations::add);
+        violations.addAll(new RepeatCheck(history).check());
         violations.addAll(LedgerCheck.check(history));
         violations.addAll(ShellCheck.check(history));
         return violations;

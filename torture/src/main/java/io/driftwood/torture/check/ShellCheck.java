@@ -30,7 +30,9 @@ public final class ShellCheck {
             if (!call.isDone() && !call.op().equals("put")) blindPicks++;
         }
         List<Violation> violations = new ArrayList<>();
-        picks.forEach((pea, pickUps) -> checkNotCopied(pea, puts.getOrDefault(pea, List.of()), pickUps, violations));
+        RepeatCheck repeats = new RepeatCheck(history);
+        picks.forEach((pea, pickUps) ->
+                checkNotCopied(pea, puts.getOrDefault(pea, List.of()), withoutRepeats(pickUps, repeats), violations));
         List<Call> lost = new ArrayList<>();
         puts.forEach((pea, putDowns) -> {
             long confirmed = putDowns.stream().filter(Call::isDone).count();
@@ -46,13 +48,21 @@ public final class ShellCheck {
         return violations;
     }
 
+    /** A repeat may have been picked before, by a player that died before its acknowledgement had left. Each such pick excuses one. */
+    private static List<Call> withoutRepeats(List<Call> picks, RepeatCheck repeats) {
+        List<Call> counted = new ArrayList<>();
+        int excuses = 0;
+        for (Call pick :
+                picks.stream().sorted(Comparator.comparingLong(Call::end)).toList()) {
+            if (ChannelCheck.isRepeat(pick) && excuses > 0) excuses--;
+            else counted.add(pick);
+            if (repeats.mayHaveLostItsAcknowledgement(pick)) excuses++;
+        }
+        return counted;
+    }
+
     /** The nth pick of a pea can't end before its nth put began. */
-    private static void checkNotCopied(long pea, List<Call> puts, List<Call> allPicks, List<Violation> violations) {
-        // A repeat may have been picked before, by a player that died before its acknowledgement had left.
-        List<Call> picks = allPicks.stream()
-                .filter(pick -> !ChannelCheck.isRepeat(pick))
-                .sorted(Comparator.comparingLong(Call::end))
-                .toList();
+    private static void checkNotCopied(long pea, List<Call> puts, List<Call> picks, List<Violation> violations) {
         for (int n = 0; n < picks.size(); n++) {
             if (n < puts.size() && puts.get(n).start() <= picks.get(n).end()) continue;
             violations.add(new Violation(

@@ -86,7 +86,10 @@ class CheckerTest {
         breaks(CHANNELS, one, two, "4-5 mail take done result=2", "6-7 mail take done result=1");
         passes(one, two, "4-7 mail take done result=2", "6-7 mail take done result=1");
         breaks(CHANNELS, one, "4-5 mail take done", "6-7 mail take done result=1");
-        passes(one, "4-5 mail take done result=1", "6-7 mail take done result=1 expect=1");
+        String twice = "4-5 mail take done result=1\n60000-60001 mail take done result=1 expect=1";
+        passes(one, twice, "6-7 fault kill_program done");
+        breaks(CHANNELS, one, twice);
+        breaks(CHANNELS, one, twice, "30000-30001 fault kill_program done");
         passes(one, two, "4-5 mail take done result=2", "5-6 mail take done", "6-7 mail take done result=1 expect=1");
         breaks(CHANNELS, "4-5 mail take done result=9 expect=1");
         breaks(CHANNELS, "4-5 mail take done result=9");
@@ -103,6 +106,9 @@ class CheckerTest {
         String audit = "8-9 watch audit done";
         passes(put, "2-3 shell pick done result=7", audit);
         breaks(OUTCOMES, put, "2-3 shell pick done result=7", "4-5 shell swap done result=7", audit);
+        String twice = "2-3 shell pick done result=7\n4-5 shell pick done result=7 expect=1";
+        breaks(OUTCOMES, put, twice, audit);
+        passes(put, twice, "3-4 fault kill_program done", audit);
         breaks(DURABLE, put, audit);
         passes(put, "2-3 shell pick pending", audit);
     }
