@@ -290,6 +290,15 @@ public final class LocalCluster implements AutoCloseable {
         node(number).process.signal("CONT");
     }
 
+    /** Holds up every connection that was made to the node, as a cut link would. It takes a plan with a delay, for the proxy. */
+    public void cutOff(int number) {
+        node(number).proxy.signal("STOP");
+    }
+
+    public void reconnect(int number) {
+        node(number).proxy.signal("CONT");
+    }
+
     public Operator operator() {
         return operator;
     }

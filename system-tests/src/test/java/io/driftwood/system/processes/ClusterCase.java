@@ -135,19 +135,19 @@ abstract class ClusterCase {
 
     /** A process that connects and holds nothing, to be killed. */
     Process startIdleProgram() throws IOException {
-        Process program = new ProcessBuilder(
-                        Path.of(Objects.requireNonNull(System.getProperty("java.home")), "bin", "java")
-                                .toString(),
-                        "-Xmx128m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Idler.class.getName(),
-                        cluster().address(1))
+        Process program = new ProcessBuilder(javaCommand(Idler.class, cluster().address(1)))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         closing(program::destroyForcibly);
         return program;
+    }
+
+    /** For a small program, with this JVM's JDK and class path. */
+    static List<String> javaCommand(Class<?> main, String argument) {
+        Path java = Path.of(Objects.requireNonNull(System.getProperty("java.home")), "bin", "java");
+        String classPath = System.getProperty("java.class.path");
+        return new ArrayList<>(List.of(java.toString(), "-Xmx128m", "-cp", classPath, main.getName(), argument));
     }
 
     static final class Idler {
