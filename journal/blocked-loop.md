@@ -42,7 +42,7 @@ softly in Java 25 and firmly in 17, until another takes its place. An applicatio
 ## For a client with several loops
 
 Give each its own queue. The rule to keep is that protocol code reaches the application only through `LoopThread.callBack`, and that what is chained to a future posts to the loop like any caller.
-`BlockedLoopTest` and `SomebodyElsesJvmTest` use only the public API. The simulator's clients have no thread to hand over, so their futures complete at once.
+`BlockedLoopTest` and `SomebodyElsesJvmTest` use only the public API. Tests that used a callback to stop the loop at a chosen moment now use `HeldLoop`, which needs a way into each loop. The simulator's clients have no thread to hand over, so their futures complete at once.
 
 ## Left
 

@@ -118,7 +118,7 @@ public final class Driftwood implements AutoCloseable {
         return new Scope(HandleOwner.scoped(membership.usable(deadlineNs).engine()), deadlineNs);
     }
 
-    private Engine engine() {
+    Engine engine() {
         return membership.current().engine();
     }
 

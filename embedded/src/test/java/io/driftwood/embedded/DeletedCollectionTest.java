@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeldLoop;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
@@ -193,10 +194,12 @@ class DeletedCollectionTest {
     }
 
     /** It holds up the client's loop, at the first answer of that kind. */
-    private static void atFirst(TypedScope scope, Span.Kind kind, Runnable action) {
+    private static void atFirst(Driftwood heap, TypedScope scope, Span.Kind kind, Runnable action) {
         AtomicBoolean isDone = new AtomicBoolean();
         scope.raw().trace(span -> {
-            if (span.kind() == kind && !isDone.getAndSet(true)) action.run();
+            if (span.kind() == kind && !isDone.getAndSet(true)) {
+                var _ = HeldLoop.during(heap, action);
+            }
         });
     }
 
@@ -211,7 +214,7 @@ class DeletedCollectionTest {
             try (TypedScope scope = schema.in(heap.scope(PATIENCE));
                     Scope theirs = other.scope(PATIENCE);
                     var map = HeapMap.open(schema, "raced", String.class, Crate.class)) {
-                atFirst(scope, Span.Kind.WRITE, () -> theirs.removeRoot("raced"));
+                atFirst(schema.heap(), scope, Span.Kind.WRITE, () -> theirs.removeRoot("raced"));
                 assertTrue(assertThrows(ClosedException.class, () -> write.accept(scope, map))
                         .mayHaveTakenEffect());
             }
@@ -226,7 +229,11 @@ class DeletedCollectionTest {
             for (var write : WRITES) {
                 map.put(schema.in(schema.heap().scope(PATIENCE)), "A1", new Crate(1));
                 TypedScope scope = schema.in(schema.heap().scope(Duration.ofSeconds(5)));
-                atFirst(scope, Span.Kind.WRITE, () -> cluster.nodes().forEach(EmbeddedNode::pause));
+                atFirst(
+                        schema.heap(),
+                        scope,
+                        Span.Kind.WRITE,
+                        () -> cluster.nodes().forEach(EmbeddedNode::pause));
                 var unknown = assertThrows(OutcomeUnknownException.class, () -> write.accept(scope, map));
                 assertThrows(RefusedException.class, () -> map.put(scope, "A2", new Crate(3)));
 

@@ -1,9 +1,9 @@
 package io.driftwood.embedded;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.AdminCommand;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -15,30 +15,16 @@ final class LateExpiry {
     static void expire(Driftwood heap, Operator operator) {
         CompletableFuture<Void> rejoined = new CompletableFuture<>();
         heap.afterEachRejoin(() -> rejoined.complete(null));
-        CompletableFuture<Void> resumed = new CompletableFuture<>();
-        while (!pausesLoop(heap, resumed)) Thread.onSpinWait();
-        try {
-            operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
-            long goal = operator.status().fullCycles() + 2;
-            while (operator.status().fullCycles() < goal) {
-                operator.collect();
-                LockSupport.parkNanos(50_000_000);
-            }
-        } finally {
-            resumed.complete(null);
-        }
+        HeldLoop.during(heap, () -> {
+                    operator.ask(AdminCommand.EVICT, String.valueOf(heap.programId()));
+                    long goal = operator.status().fullCycles() + 2;
+                    while (operator.status().fullCycles() < goal) {
+                        operator.collect();
+                        LockSupport.parkNanos(50_000_000);
+                    }
+                })
+                .join();
         rejoined.join();
-    }
-
-    /** False if the timer was due before it had its task, which then ran here. */
-    private static boolean pausesLoop(Driftwood heap, CompletableFuture<Void> resumed) {
-        Thread caller = Thread.currentThread();
-        CompletableFuture<Boolean> paused = new CompletableFuture<>();
-        var _ = heap.after(Duration.ofMillis(10)).thenRun(() -> {
-            paused.complete(Thread.currentThread() != caller);
-            if (paused.join()) resumed.join();
-        });
-        return paused.join();
     }
 
     static void expire(Driftwood heap, EmbeddedCluster cluster) {

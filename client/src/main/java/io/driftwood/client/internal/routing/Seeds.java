@@ -52,7 +52,7 @@ public final class Seeds {
 
     private record Awaited() implements Answer {}
 
-    private record Offer(ClusterMap map) implements Answer {}
+    private record Offer(Link from, ClusterMap map) implements Answer {}
 
     private record Refusal(String reason) implements Answer {}
 
@@ -117,7 +117,9 @@ public final class Seeds {
     /** A map has come, from a seed or from any other node. */
     public void offered(Link from, ClusterMap map) {
         String seed = seedAt(from);
-        if (seed != null) answers.put(seed, new Offer(map));
+        // Whoever embeds the client may wrap the links that it gives out, and the answer then comes on another.
+        if (seed == null && cluster == 0) seed = from.toString();
+        if (seed != null) answers.put(seed, new Offer(from, map));
         if (cluster != 0) {
             onMap.accept(from, map);
             return;
@@ -149,7 +151,8 @@ public final class Seeds {
     }
 
     private @Nullable String seedAt(Link link) {
-        for (String address : answers.keySet()) if (network.link(address) == link) return address;
+        for (String address : addresses)
+            if (answers.containsKey(address) && network.link(address) == link) return address;
         return null;
     }
 
@@ -184,12 +187,12 @@ public final class Seeds {
 
     private void adopt(long chosen) {
         cluster = chosen;
-        Map<String, Answer> soFar = new LinkedHashMap<>(answers);
+        List<Answer> soFar = List.copyOf(answers.values());
         for (boolean ofChosen : new boolean[] {true, false}) {
-            soFar.forEach((address, answer) -> {
+            for (Answer answer : soFar) {
                 if (answer instanceof Offer offer && (offer.map.cluster() == chosen) == ofChosen)
-                    onMap.accept(network.link(address), offer.map);
-            });
+                    onMap.accept(offer.from, offer.map);
+            }
         }
     }
 

@@ -1,0 +1,19 @@
+package io.driftwood.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Holds up a client's loop, as a pause of its process would. No callback can do that, since the loop would go on without it. */
+public final class HeldLoop {
+    private HeldLoop() {}
+
+    /** The client does nothing that it is asked from now on, and hears nothing, until the action has run on a thread of its own. */
+    public static CompletableFuture<Void> during(Driftwood heap, Runnable action) {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> ended = begun.thenRunAsync(action, Thread::startVirtualThread);
+        heap.engine().post(() -> {
+            begun.complete(null);
+            ended.exceptionally(_ -> null).join();
+        });
+        return ended;
+    }
+}
