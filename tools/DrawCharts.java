@@ -2,6 +2,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Formatter;
 import java.util.HashMap;
 import java.util.List;
@@ -73,52 +74,43 @@ public final class DrawCharts {
         return rows;
     }
 
-    /** A row for each session that ran Redis, the latest first. Driftwood's runs that did not qualify are counted. */
-    private String peers(List<Row> runs) {
-        List<String> sessions = runs.stream()
-                .filter(run -> run.text("system").equals("Redis"))
-                .map(run -> run.text("session"))
-                .distinct()
+    /** A row for each system in the latest session that ran Valkey, the quickest first. */
+    private String peers(List<Row> all) {
+        String session = all.stream()
+                .filter(run -> run.text("system").equals("Valkey"))
                 .toList()
-                .reversed();
-        List<Row> qualified =
-                runs.stream().filter(run -> run.text("qualifies").equals("yes")).toList();
-        double most = qualified.stream().mapToDouble(run -> run.number("replans_per_s")).max().orElseThrow();
+                .getLast()
+                .text("session");
+        List<Row> runs = all.stream()
+                .filter(run -> run.text("session").equals(session) && run.text("qualifies").equals("yes"))
+                .sorted(Comparator.comparingDouble(run -> -run.number("replans_per_s")))
+                .toList();
+        List<String> systems = runs.stream().map(run -> run.text("system")).distinct().toList();
+        double most = runs.getFirst().number("replans_per_s");
         int step = most > 300_000 ? 100_000 : 50_000;
         double limit = Math.ceil(most / step) * step;
-        DoubleUnaryOperator x = rate -> 100 + 490 * rate / limit;
-        int bottom = 58 + 30 * sessions.size();
+        DoubleUnaryOperator x = rate -> 120 + 600 * rate / limit;
+        int bottom = 58 + 30 * systems.size();
         begin("Replans a second at a p99 within 10 ms, on 8 server cores. A dot for each run", bottom + 26);
-        legend("Driftwood", BLUE);
-        legend("Redis", ORANGE);
-        legend("Hazelcast and Ignite", GREY);
+        legend("every write synced", BLUE);
+        legend("no disk", ORANGE);
         for (int rate = 0; rate <= limit; rate += step) {
             svg.format("<path d='M%.1f 58V%d' stroke='#e4e4e4'/>\n", x.applyAsDouble(rate), bottom);
             text(x.applyAsDouble(rate), bottom + 16, "middle", String.format(Locale.ROOT, "%,d", rate));
         }
-        for (int i = 0; i < sessions.size(); i++) {
-            String session = sessions.get(i);
-            List<Row> own = runs.stream().filter(run -> run.text("session").equals(session)).toList();
-            session(i == 0 ? "latest build" : i == sessions.size() - 1 ? "earliest" : "", own, x, 73 + 30 * i);
+        for (int i = 0; i < systems.size(); i++) {
+            svg.format("<path d='M120 %dh600' stroke='#e4e4e4'/>\n", 73 + 30 * i);
+            text(108, 77 + 30 * i, "end", systems.get(i));
         }
-        return end();
-    }
-
-    private void session(String label, List<Row> runs, DoubleUnaryOperator x, int y) {
-        Map<String, String> colours = Map.of("Driftwood", BLUE, "Redis", ORANGE, "Hazelcast", GREY, "Ignite", GREY);
-        svg.format("<path d='M100 %dh490' stroke='#e4e4e4'/>\n", y);
-        text(88, y + 4, "end", label);
         for (Row run : runs) {
-            String colour = colours.get(run.text("system"));
-            if (colour == null || !run.text("qualifies").equals("yes")) continue;
+            String system = run.text("system");
             svg.format(
                     "<circle cx='%.1f' cy='%d' r='5.5' fill='%s' fill-opacity='0.8' stroke='white'/>\n",
-                    x.applyAsDouble(run.number("replans_per_s")), y, colour);
+                    x.applyAsDouble(run.number("replans_per_s")),
+                    73 + 30 * systems.indexOf(system),
+                    system.equals("Driftwood") || system.endsWith("synced") ? BLUE : ORANGE);
         }
-        List<Row> ours = runs.stream().filter(run -> run.text("system").equals("Driftwood")).toList();
-        long failed = ours.stream().filter(run -> !run.text("qualifies").equals("yes")).count();
-        if (failed > 0)
-            svg.format("<text x='606' y='%d' fill='%s'>%d of %d did not qualify</text>\n", y + 4, BLUE, failed, ours.size());
+        return end();
     }
 
     /** Milliseconds on a logarithmic scale, against seconds. */
