@@ -64,6 +64,13 @@ final class HandleOwner {
         return attempt;
     }
 
+    /** For a transaction's leases. It counts as closed once this scope is, which ends its waits, but must still be closed itself. */
+    HandleOwner forLeases() {
+        HandleOwner holder = scoped(engine);
+        holder.adopter = this;
+        return holder;
+    }
+
     static HandleOwner automatic(Engine engine) {
         HandleOwner owner = new HandleOwner(engine, true);
         engine.releaseWhenDropped(owner);

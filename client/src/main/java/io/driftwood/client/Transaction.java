@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     private final HandleOwner owner;
     private final Engine engine;
-    private final long firstDeadlineNs;
     private final TransactionLeases leases;
     private final List<Access> reads = new ArrayList<>(2);
     private final WriteSet writes = new WriteSet();
@@ -63,10 +62,9 @@ public final class Transaction {
     private boolean mayOnlyRead;
     private boolean ended;
 
-    Transaction(HandleOwner owner, long deadlineNs, TransactionLeases leases) {
+    Transaction(HandleOwner owner, TransactionLeases leases) {
         this.owner = owner;
         this.engine = owner.engine;
-        this.firstDeadlineNs = deadlineNs;
         this.leases = leases;
     }
 
@@ -109,7 +107,7 @@ public final class Transaction {
 
     private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
         engine.checkOwns(object);
-        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs());
+        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, leases.deadlineNs());
         engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise.thenQuietly(this::noteReadings);
     }
@@ -123,7 +121,7 @@ public final class Transaction {
         if (isNew(object) || writes.changes(id))
             return readAsync(object, ReadPath.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.all.isEmpty();
-        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, deadlineNs());
+        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, leases.deadlineNs());
         engine.start(CallListener.Kind.READ, read, read.promise);
         CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
@@ -151,7 +149,7 @@ public final class Transaction {
             engine.checkOwns(table);
             byte[] copy = key.clone();
             boolean isUnchanged = writes.all.isEmpty();
-            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, deadlineNs());
+            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, leases.deadlineNs());
             engine.start(CallListener.Kind.READ, read, read.promise);
             found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
             if (isUnchanged) return found;
@@ -368,16 +366,18 @@ public final class Transaction {
     /**
      * Gives the channel's next message, or nothing if none comes in time. The commit removes it from the channel, so the
      * transaction's changes are made exactly once for it, whatever is killed. If the body runs again it gets the same message, and
-     * if it never commits the message is delivered again. The wait does not count against the deadline. An interrupt ends it with
-     * nothing, and is kept. That nothing came is not checked at the commit.
+     * if it never commits the message is delivered again. Until it has a message, its wait does not count against the deadline.
+     * A later wait does, and ends when half of the time left has gone. An interrupt ends a wait with nothing, and is kept. That
+     * nothing came is not checked at the commit.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) {
         engine.checkMayBlock();
         return ReceiveCall.awaitKeepingInterrupt(engine, () -> receiveAsync(channel, timeout));
     }
 
+    /** Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. */
     public synchronized CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
-        return receivedFrom(channel).receive(channel, Options.nanos(timeout), timeLeftNs());
+        return receivedFrom(channel).receive(channel, Options.nanos(timeout));
     }
 
     /** The commit removes a leased message from its channel. If the lease has ended, it fails with a {@link LeaseEndedException}. */
@@ -512,11 +512,7 @@ public final class Transaction {
     }
 
     private long timeLeftNs() {
-        return deadlineNs() - engine.deadline(0);
-    }
-
-    private long deadlineNs() {
-        return firstDeadlineNs + leases.waitedNs();
+        return leases.deadlineNs() - engine.deadline(0);
     }
 
     private boolean isNew(Ref object) {
@@ -556,6 +552,7 @@ public final class Transaction {
         boolean acknowledges = !ended && keepsChanges;
         ended = true;
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
+        else if (received != null) received.cancelReceives();
         if (keepsChanges && (!writes.all.isEmpty() || !created.isEmpty())) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
             for (ChangeSet.NewObject object : created) {

@@ -16,40 +16,100 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * T2: the messages that one transaction has leased. Its attempts share them, so a conflict sends none back to its channel, and
- * marks none as a repeat. Each attempt's commit acknowledges those that it was given, and the rest are released at the end.
+ * T2: the messages that one transaction has leased.
+ *
+ * <ol>
+ *   <li>Until it has a message, the transaction's clock stands still while it waits for one.
+ *   <li>From then on the clock runs, and a further wait ends when half of the time left has gone. So a lease that lasts a little
+ *       longer than the transaction's timeout outlasts its deadline, and a worker that dies keeps a message for no longer.
+ *   <li>Its attempts share the leases, so a conflict sends no message back, and marks none as a repeat.
+ *   <li>A commit acknowledges those that its attempt's body has taken. The rest are released when the transaction ends, which it
+ *       also does if its caller gives it up.
+ * </ol>
  */
 final class TransactionLeases {
+    private static final String NOT_AWAITED = "a transaction's body returned, and had neither taken the result of a"
+            + " receiveAsync nor cancelled it. Its message would be acknowledged unseen";
+
+    private final HandleOwner scope;
     private final Engine engine;
     private final long timeoutNs;
+    private final long firstDeadlineNs;
 
-    /** It holds the leases, and what their messages point to. Null while there are none, as in most transactions. */
+    /** It holds the leases, and what their messages point to. Null until a receive, and so in most transactions. */
     private @Nullable HandleOwner holder;
 
     private List<HeldMessage> leased = List.of();
-    private volatile long waitedNs;
+    private Set<OfAttempt.Receiving> waiting = Set.of();
+    private volatile Pause pause = Pause.NONE;
 
-    TransactionLeases(Engine engine, long timeoutNs) {
-        this.engine = engine;
+    /** The future that the transaction's caller has, if it does not block. */
+    private @Nullable CompletableFuture<?> call;
+
+    /** For how long the clock has stood still, and the interval in which it does now, which may be empty. */
+    private record Pause(long earlierNs, long sinceNs, long untilNs) {
+        static final Pause NONE = new Pause(0, 0, 0);
+
+        long totalNs(Engine engine) {
+            if (sinceNs == untilNs) return earlierNs;
+            return earlierNs + Math.min(engine.deadline(0) - sinceNs, untilNs - sinceNs);
+        }
+    }
+
+    TransactionLeases(HandleOwner scope, long timeoutNs, long firstDeadlineNs) {
+        this.scope = scope;
+        this.engine = scope.engine;
         this.timeoutNs = timeoutNs;
+        this.firstDeadlineNs = firstDeadlineNs;
     }
 
-    /** How long it has waited for messages, which does not count against its deadline. */
+    /** Before the first attempt. A caller that cancels this future, or times it out, wants no message any more. */
+    void endWith(CompletableFuture<?> future) {
+        call = future;
+    }
+
+    /** How long it has waited for its first message, which does not count against its deadline. */
     long waitedNs() {
-        return waitedNs;
+        return pause.totalNs(engine);
     }
 
-    /** Releases those that no commit has acknowledged, as soon as none is under way. */
+    long deadlineNs() {
+        return firstDeadlineNs + waitedNs();
+    }
+
+    private long timeLeftNs() {
+        return Math.max(1, deadlineNs() - engine.deadline(0));
+    }
+
+    /** Releases those that no commit has acknowledged, as soon as none is under way. Receives that still wait then fail. */
     synchronized void releaseAll() {
         if (holder != null) holder.close();
         holder = null;
         leased = List.of();
     }
 
-    /**
-     * A lease outlasts the transaction's deadline by a little, so a worker that dies or hangs keeps a message for no longer.
-     * It is in whole seconds, so that a program's transactions can share their requests.
-     */
+    private HandleOwner holder() {
+        if (holder != null) return holder;
+        HandleOwner opened = scope.forLeases();
+        holder = opened;
+        leased = new ArrayList<>();
+        waiting = new LinkedHashSet<>();
+        if (call != null) {
+            var unused = call.whenComplete((value, failure) -> releaseAll());
+        }
+        return opened;
+    }
+
+    /** Whenever a wait has begun or ended. */
+    private void setClock() {
+        long nowNs = engine.deadline(0);
+        long stillNs = 0;
+        if (leased.isEmpty())
+            for (OfAttempt.Receiving each : waiting) stillNs = Math.max(stillNs, each.untilNs - nowNs);
+        pause = new Pause(waitedNs(), nowNs, nowNs + stillNs);
+    }
+
+    /** The lease is in whole seconds, so that a program's transactions can share their requests. */
     private LeaseTerms termsFor(Ref channel) {
         long leaseMs = TimeUnit.SECONDS.toMillis(TimeUnit.NANOSECONDS.toSeconds(timeoutNs) + 2);
         return new LeaseTerms(channel.id, 1, Math.min(leaseMs, Limit.MESSAGE_LEASE_MS.max()));
@@ -66,20 +126,17 @@ final class TransactionLeases {
             this.owner = owner;
         }
 
-        CompletableFuture<Optional<Message>> receive(Ref channel, long waitNs, long timeLeftNs) {
+        CompletableFuture<Optional<Message>> receive(Ref channel, long waitNs) {
             synchronized (TransactionLeases.this) {
-                if (holder == null) {
-                    holder = HandleOwner.scoped(engine);
-                    leased = new ArrayList<>();
-                }
-                Receiving receiving = new Receiving(holder, waitNs);
+                Receiving receiving = new Receiving(holder());
                 receives.add(receiving);
                 for (HeldMessage earlier : leased) {
                     if (earlier.terms().channel() != channel.id || given.contains(earlier.acknowledgement())) continue;
-                    receiving.call.promise.complete(receiving.give(earlier));
-                    return receiving.call.promise;
+                    receiving.result.complete(receiving.give(earlier));
+                    return receiving.result;
                 }
-                return receiving.call.start(channel, termsFor(channel), waitNs, Math.max(1, timeLeftNs));
+                receiving.start(channel, leased.isEmpty() ? waitNs : Math.min(waitNs, timeLeftNs() / 2));
+                return receiving.result;
             }
         }
 
@@ -89,17 +146,29 @@ final class TransactionLeases {
             }
         }
 
-        /** When the body has ended. A receive that was cancelled, or is still waiting, has given it nothing. */
+        /**
+         * When the body has returned. A message can come between the body's last look and this, so a receive that the body has left
+         * open is an error whether or not one has. To release such a message instead could make the body's changes twice.
+         */
         Collection<Access> acknowledgements() {
-            for (Receiving receiving : receives) receiving.call.promise.cancel(false);
             synchronized (TransactionLeases.this) {
                 List<Access> all = new ArrayList<>(callersOwn);
                 for (Receiving receiving : receives) {
+                    AwaitedFuture<Optional<Message>> result = receiving.result;
+                    boolean hasEnded = result.isDone();
+                    if (hasEnded && result.isCompletedExceptionally()) continue;
+                    if (!hasEnded || !result.isAwaited()) throw new BadArgumentException(NOT_AWAITED);
+                    // The body may have completed the future itself, with nothing.
                     HeldMessage message = receiving.message;
-                    if (message != null && receiving.hasGivenMessage()) all.add(message.acknowledgement());
+                    if (message != null && result.join().isPresent()) all.add(message.acknowledgement());
                 }
                 return all;
             }
+        }
+
+        /** When the body has ended in any way. */
+        void cancelReceives() {
+            for (Receiving receiving : receives) receiving.result.cancel(false);
         }
 
         /** Whether every lease that it acknowledges is the transaction's own, which another attempt can replace. */
@@ -111,35 +180,53 @@ final class TransactionLeases {
 
         private final class Receiving {
             private final HandleOwner from;
-            private final long waitNs;
-            private final long startNs = engine.deadline(0);
-            final ReceiveCall<Optional<Message>> call;
+            private final ReceiveCall<List<HeldMessage>> call;
+            final AwaitedFuture<Optional<Message>> result = new AwaitedFuture<>(this::ended);
+            long untilNs;
 
             @Nullable
             HeldMessage message;
 
-            Receiving(HandleOwner from, long waitNs) {
+            Receiving(HandleOwner from) {
                 this.from = from;
-                this.waitNs = waitNs;
-                call = new ReceiveCall.Leasing<>(from, this::came);
+                call = new ReceiveCall.Leasing<>(from, messages -> messages);
             }
 
-            /** A caller can also complete the future itself, as a timeout does. */
-            boolean hasGivenMessage() {
-                return !call.promise.isCompletedExceptionally()
-                        && call.promise.join().isPresent();
+            void start(Ref channel, long waitNs) {
+                untilNs = engine.deadline(waitNs);
+                waiting.add(this);
+                setClock();
+                call.start(channel, termsFor(channel), waitNs, timeLeftNs()).whenDone((messages, failure) -> {
+                    Optional<Message> got = failure == null ? came(messages) : Optional.empty();
+                    if (failure != null) result.completeExceptionally(failure);
+                    else if (from.isClosed()) result.completeExceptionally(CallFuture.exception(HandleOwner.CLOSED));
+                    else result.complete(got);
+                });
             }
 
-            /** On the loop. */
+            private void ended() {
+                call.promise.cancel(false);
+                synchronized (TransactionLeases.this) {
+                    if (!waiting.isEmpty() && waiting.remove(this)) setClock();
+                }
+            }
+
             private Optional<Message> came(List<HeldMessage> messages) {
                 synchronized (TransactionLeases.this) {
-                    // The call releases the message of one that has just been cancelled, and so does its holder's
-                    // close.
-                    if (call.promise.isDone() || holder != from) return Optional.empty();
-                    waitedNs += Math.min(waitNs, engine.deadline(0) - startNs);
+                    if (messages.isEmpty() || holder != from) return Optional.empty();
+                    boolean isFirst = leased.isEmpty();
                     leased.addAll(messages);
-                    return messages.isEmpty() ? Optional.empty() : give(messages.get(0));
+                    waiting.remove(this);
+                    setClock();
+                    if (isFirst) waiting.forEach(Receiving::cutShort);
+                    return result.isDone() ? Optional.empty() : give(messages.get(0));
                 }
+            }
+
+            private void cutShort() {
+                engine.afterUnrefused(timeLeftNs() / 2).whenDone((none, stopped) -> {
+                    if (stopped == null) result.complete(Optional.empty());
+                });
             }
 
             /** The attempt holds what the message points to for itself, since its handles outlast the lease. */

@@ -18,7 +18,6 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private final HandleOwner scope;
     private final Engine engine;
-    private final long firstDeadlineNs;
     private final TransactionLeases leases;
     private final boolean retries;
 
@@ -38,19 +37,19 @@ final class TransactionRunner<T extends @Nullable Object> {
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
         this.engine = scope.engine;
-        this.firstDeadlineNs = engine.deadline(timeoutNs);
-        this.leases = new TransactionLeases(engine, timeoutNs);
+        long firstDeadlineNs = engine.deadline(timeoutNs);
+        this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
         this.retries = retries;
         seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
     }
 
-    /** The transaction's own time, which stands still while it waits for a message. */
+    /** The transaction's own time, which stands still while it waits for its first message. */
     private long nowNs() {
         return engine.deadline(0) - leases.waitedNs();
     }
 
     private long deadlineNs() {
-        return firstDeadlineNs + leases.waitedNs();
+        return leases.deadlineNs();
     }
 
     /** Every attempt's body runs on the caller's thread. */
@@ -94,6 +93,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         CompletableFuture<T> outcome = new CompletableFuture<>();
         CompletableFuture<T> last = retries ? new CompletableFuture<>() : outcome;
         engine.report(CallListener.Kind.TRANSACTION, last);
+        leases.endWith(last);
         attempt(body, outcome);
         if (retries) retry(body, outcome, last);
         return last;
@@ -149,7 +149,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
-        if (contender == null) contender = engine.program.contender(deadlineNs());
+        if (contender == null) contender = engine.program.contender(leases::deadlineNs);
         Contender loser = contender;
         long tookNs = Math.max(0, nowNs() - attemptStartNs);
         String why = String.valueOf(conflict.getMessage());
@@ -172,7 +172,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private final class Attempt {
         private final HandleOwner owner = scope.forAttempt();
-        private final Transaction tx = new Transaction(owner, firstDeadlineNs, leases);
+        private final Transaction tx = new Transaction(owner, leases);
         private final CompletableFuture<T> outcome;
 
         Attempt(CompletableFuture<T> outcome) {

@@ -398,11 +398,117 @@ class ReceivesTest {
     }
 
     @Test
-    void oneThatReturnsWithoutWaitingAcknowledgesNothing() {
-        var committed = scope.async().transact(tx -> completedFuture(List.of(tx.receiveAsync(channel, MINUTE))));
+    void oneThatReturnsWhileAReceiveIsOpenIsAMistakeAndAcknowledgesNothing() {
+        var mistaken = scope.async().transact(tx -> completedFuture(List.of(tx.receiveAsync(channel, MINUTE))));
         for (Sent write : stage.take(MessageType.WRITE)) stage.reply(write, leased(2));
-        assertTrue(result(committed).get(0).isCancelled());
+        failure(BadArgumentException.class, mistaken);
         for (Sent write : stage.take(MessageType.WRITE)) assertEquals(List.of("RELEASE 2"), told(write));
+    }
+
+    @Test
+    void soIsOneThatHasNotLookedAtAMessageThatCame() {
+        var returned = new CompletableFuture<Boolean>();
+        var mistaken = scope.async().transact(tx -> {
+            var unused = tx.receiveAsync(channel, MINUTE);
+            return returned;
+        });
+        stage.reply(expect("LEASE"), leased(2));
+        returned.complete(true);
+        failure(BadArgumentException.class, mistaken);
+        expect("RELEASE 2");
+    }
+
+    @Test
+    void oneThatCancelsItsOtherReceiveAcknowledgesOnlyWhatItTook() {
+        var committed = scope.async().transact(tx -> {
+            var first = tx.receiveAsync(channel, MINUTE);
+            var second = tx.receiveAsync(channel, MINUTE);
+            return first.thenApply(message -> second.cancel(false));
+        });
+        Sent earlier = expect("LEASE", "LEASE");
+        stage.reply(earlier, leased(2), EMPTY);
+        List<String> all = new ArrayList<>();
+        for (Sent write : stage.take(MessageType.WRITE)) {
+            all.addAll(told(write));
+            stage.reply(
+                    write,
+                    told(write).stream()
+                            .map(op -> op.equals("LEASE") ? EMPTY : ok())
+                            .toArray(Writer[]::new));
+        }
+        assertTrue(result(committed));
+        assertEquals(
+                List.of("ACKNOWLEDGE 2"),
+                all.stream().filter(op -> !op.equals("LEASE")).toList());
+    }
+
+    @Test
+    void oneThatItsCallerHasGivenUpTakesNoLaterMessage() {
+        var cancelled = receiveInTransaction();
+        Sent asked = expect("LEASE");
+        cancelled.cancel(false);
+        stage.turn();
+        stage.reply(asked, leased(2));
+        expect("RELEASE 2");
+    }
+
+    @Test
+    void norDoesItAcknowledgeOneThatItHas() {
+        var returned = new CompletableFuture<Boolean>();
+        var timedOut = scope.async()
+                .transactOnce(tx -> tx.receiveAsync(channel, MINUTE).thenCompose(got -> returned));
+        stage.reply(expect("LEASE"), leased(2));
+        timedOut.completeExceptionally(new IllegalStateException("too slow"));
+        returned.complete(true);
+        assertEquals("RELEASE 2", told(stage.one(MessageType.WRITE)).get(0));
+    }
+
+    @Test
+    void itsScopesCloseEndsItsWait() {
+        var closed = receiveInTransaction();
+        stage.reply(expect("LEASE"), EMPTY);
+        scope.close();
+        stage.pass(300);
+        failure(ClosedException.class, closed);
+    }
+
+    @Test
+    void aWaitForASecondMessageEndsWellWithinTheLeaseOfTheFirst() {
+        for (boolean isAtOnce : List.of(false, true)) {
+            Ref other = stage.lend(scope, id(2, isAtOnce ? 100 : 101));
+            var committed = scope.async()
+                    .transact(tx -> isAtOnce
+                            ? tx.receiveAsync(channel, MINUTE)
+                                    .thenCombine(tx.receiveAsync(other, MINUTE), (first, second) -> second)
+                            : tx.receiveAsync(channel, MINUTE).thenCompose(first -> tx.receiveAsync(other, MINUTE)));
+            for (int round = 0; round < 2; round++)
+                for (Sent write : stage.take(MessageType.WRITE))
+                    stage.reply(write, write.group() == 1 ? leased(2) : EMPTY);
+            stage.pass(2400);
+            stage.none(MessageType.WRITE);
+            stage.pass(101);
+            stage.reply(expect("ACKNOWLEDGE 2"), ok());
+            assertEquals(Optional.empty(), result(committed));
+        }
+    }
+
+    @Test
+    void aWaitThatIsCancelledOrFollowsAConflictDoesNotCountEither() {
+        var committed = scope.async().transact(tx -> {
+            var receive = tx.receiveAsync(channel, MINUTE);
+            stage.schedule(20_000 * Stage.MS, () -> receive.cancel(false));
+            return receive.handle((none, cancelled) -> {
+                tx.setRoot("done", null);
+                return true;
+            });
+        });
+        for (int attempt = 1; attempt <= 3; attempt++) {
+            stage.reply(expect("LEASE"), EMPTY);
+            stage.pass(20_000);
+            stage.reply(stage.last(MessageType.WRITE), attempt < 3 ? outcome(Outcome.CONFLICT) : ok());
+            stage.pass(20);
+        }
+        assertTrue(result(committed));
     }
 
     @Test

@@ -62,6 +62,7 @@ import io.driftwood.wire.message.TermCheckReplyMessage;
 import io.driftwood.wire.message.WakeMessage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,7 +284,7 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** For a transaction that has lost its first conflict. Any thread may call this. */
-    public Contender contender(long deadlineNs) {
+    public Contender contender(LongSupplier deadlineNs) {
         return contention.new Contender(deadlineNs);
     }
 

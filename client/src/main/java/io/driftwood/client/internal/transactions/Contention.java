@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,9 @@ public final class Contention {
 
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
     public final class Contender {
-        private final long deadlineNs;
+        /** It moves later while the transaction waits for a message. */
+        private final LongSupplier deadlineNs;
+
         /** The objects and named roots that its attempts have used, and whether any wrote it. A body may go another way each time. */
         private final Map<Long, Boolean> objects = new LinkedHashMap<>();
         /** The shards that may hold its claim. */
@@ -81,7 +84,7 @@ public final class Contention {
         private @Nullable Caller<Void> caller;
         private @Nullable Round round;
 
-        public Contender(long deadlineNs) {
+        public Contender(LongSupplier deadlineNs) {
             this.deadlineNs = deadlineNs;
         }
 
@@ -100,7 +103,7 @@ public final class Contention {
                 lost.writes().forEach(this::note);
                 lost.reads().forEach(this::note);
             }
-            boolean isPressed = deadlineNs - loop.now() < ATTEMPTS_TO_SPARE * tookNs;
+            boolean isPressed = deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * tookNs;
             boolean claims = (conflicts >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasTurn()) && !objects.isEmpty();
             long waitNs = claims ? 0 : loop.random().nextLong(2 * paceNs);
             if (!hasTimeAfter(waitNs)) stopWaiting(outOfTime());
@@ -110,7 +113,7 @@ public final class Contention {
 
         /** A commit that begins at the last moment would turn a plain refusal into an unknown outcome. */
         boolean hasTimeAfter(long waitNs) {
-            return waitNs + 2 * Math.max(MS, paceNs) < deadlineNs - loop.now();
+            return waitNs + 2 * Math.max(MS, paceNs) < deadlineNs.getAsLong() - loop.now();
         }
 
         CallFailure outOfTime() {
@@ -177,7 +180,8 @@ public final class Contention {
                 unanswered = byShard.size();
                 long lifeMs = Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
                 byShard.forEach((shard, there) -> {
-                    if (round == this) dispatcher.submit(new PartOfRound(this, shard, there, lifeMs), deadlineNs);
+                    if (round == this)
+                        dispatcher.submit(new PartOfRound(this, shard, there, lifeMs), deadlineNs.getAsLong());
                 });
             }
 

@@ -1,0 +1,60 @@
+package io.driftwood.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** A future that knows whether its caller has taken its value, or has chained something to it that will. */
+final class AwaitedFuture<T> extends CompletableFuture<T> {
+    private volatile boolean isAwaited;
+
+    /** The task runs however the future ends, and does not count as waiting for it. */
+    AwaitedFuture(Runnable onEnd) {
+        var unused = whenComplete((value, failure) -> onEnd.run());
+        isAwaited = false;
+    }
+
+    boolean isAwaited() {
+        return isAwaited;
+    }
+
+    private T taken(T value) {
+        isAwaited = true;
+        return value;
+    }
+
+    @Override
+    public T join() {
+        return taken(super.join());
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        return taken(super.get());
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        return taken(super.get(timeout, unit));
+    }
+
+    @Override
+    public T getNow(T valueIfAbsent) {
+        return isDone() ? join() : valueIfAbsent;
+    }
+
+    /** Every stage that is chained to it is made by this. */
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        isAwaited = true;
+        return new CompletableFuture<>();
+    }
+
+    /** A stage that is composed or combined with it asks for this. */
+    @Override
+    public CompletableFuture<T> toCompletableFuture() {
+        isAwaited = true;
+        return this;
+    }
+}
