@@ -29,10 +29,10 @@ and a length read just after a receive would depend on whether the acknowledgeme
 
 **A send at a participant.** The first idea was to link the cell at the prepare, marked as pending, and let senders pass each other. That is not serializable: T1 prepares its send, T2 prepares one behind it,
 T2 commits having read what T1 then overwrites, and the queue says that T1 came first. To link at the decision is no better, since decisions from two homes arrive in any order. So a prepared send locks the tail.
-To keep that rare, a transaction's home is the shard of its first send, as it always was, and only a second shard's channels, or a change of a root, bring the lock. Consumers wait for it only at an empty channel.
+To keep that rare, a transaction's home is the shard of its first send, as it always was, and only a second shard's channels, or a change of a root, bring the lock. Consumers wait for it only at an empty channel, and [a few pipelined sends are refused](bugs/pipelined-beside-prepared.md).
 
 **How long a transaction's lease lasts.** With no time, a killed worker's job would wait for that program's lease, which is ten minutes by default. A transaction has a deadline anyway, so its lease ends one or two seconds after that.
-The time for which it waits for a message is added to its deadline. Otherwise `tx.receive` with a timeout of 30 s would be refused after 5.
+The time for which it waits for its first message is added to its deadline. Otherwise `tx.receive` with a timeout of 30 s would be refused after 5.
 
 **A message that finds nobody.** It used to be kept for 10 ms, for the program's next receive, which needed roots of its own. Now it is released at once. A channel's only consumer still gets every message in order,
 because the requests that were in flight at the release give their messages back too. The price is that a repeat's mark means "may have been seen", and not "was seen".
@@ -47,8 +47,32 @@ those programs with a handler for lost messages that can never run. To give the 
 - Any answer served the call that had waited longest, as before. But a receive can now be refused while its request is in flight, so a later call could get a message that was leased before it began, unmarked and out of order.
   A call now takes only what was leased after it began.
 - A program that leaves is not fenced until the next cycle, which on an idle cluster is minutes. One whose `close` could not release its messages now says so as it leaves, and is fenced at once.
+- An independent check found [two ways in which a transaction acknowledged a message unseen](bugs/unseen-acknowledgement.md), both through futures. The simulator's jobs never gave up a future, so it had missed them.
+- Torture emptied its channels while a killed program's leases were still running, and then counted those messages as garbage. Its audit now waits for that program to expire. Under the old design they had been lost, and excused.
 - The simulator's old check excused one missing message for each receive that had no answer. The new one excuses a message only for an acknowledgement of its own.
 
 ## The evidence
 
-The simulator plays all three ways of receiving under every fault, and `ShardFuzzTest` holds the shard to a model of leases and of prepared sends and acknowledgements.
+The simulator plays all three ways of receiving under every fault, and 1,500 seeds passed. `ShardFuzzTest` holds the shard to a model of leases, and of prepared sends and acknowledgements. Each planted bug was caught:
+
+| planted bug | caught by |
+|---|---|
+| `prepared-acknowledgement-not-held`, `acknowledged-twice`, `attempt-not-raised`, `sent-at-prepare` | seed 1 |
+| `acknowledged-at-prepare` | seed 4 |
+| `attempt-not-compared`, `attempts-lease-apart` | seed 5 |
+| `prepared-send-not-pinned` | seed 37 |
+| `lease-outlasts-fence` | seed 106 |
+| `prepared-send-unseen`, `root-not-locked` | `LeasesTest`. They were not tried under seeds |
+
+The outside check kept every promise that it checked, in 482,529 calls, with `--seed 7 --faults returned_messages_with_a_rival,expire_in_mid_take,exit_with_kept_messages,close_with_kept_messages`. The first two used to break promise 10.
+
+## The cost
+
+A plain receive is now two requests, though its caller waits for only the first. One program emptied a channel on three local nodes, whose data was in memory. The two builds ran alternately on five cores of a busy machine, so the figures are rough.
+
+| receives a second | `8f28e373` | `1f297345` |
+|---|---|---|
+| one thread | 588, 599, 687 | 511, 721, 961 |
+| 256 threads | 57,453, 56,748, 52,963 | 31,117, 42,452, 50,641 |
+
+To put one turn's acknowledgements in one request should win some of that back, and has not been tried.

@@ -288,6 +288,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
 | [piled-repeats](piled-repeats.md) | repeats to a shard whose log was stuck took the memory that its node's other shards read with | fixed |
+| [unseen-acknowledgement](unseen-acknowledgement.md) | a transaction acknowledged a message that nobody had seen | fixed |
+| [pipelined-beside-prepared](pipelined-beside-prepared.md) | sends that are in flight together can be refused beside transactions that send on several shards | **open** |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | fixed |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |

@@ -19,6 +19,7 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,6 +173,28 @@ class MessagesTest extends ThreeNodeCase {
         }));
         await(waitsForRoom);
         assertEquals(List.of("3", "4"), drain(small));
+    }
+
+    @Test
+    @KnownBug("pipelined-beside-prepared")
+    void pipelinedSendsAreNotRefusedBesidePreparedOnes() {
+        Ref first = await(scope.openChannel(Place.onShard(1), 10));
+        Ref busy = await(scope.openChannel(Place.onShard(3), 1000));
+        Runnable decide = net.stall(frame -> frame.type() == MessageType.DELIVER);
+        await(commit(scope, tx -> {
+            tx.send(first, Draft.of());
+            tx.send(busy, Draft.of());
+        }));
+        Runnable answer = net.stall(frame -> frame.type() == MessageType.REPLY);
+        var meetsTheLock = scope.send(busy, Draft.of());
+        world.runFor(10 * MS);
+        decide.run();
+        world.runFor(10 * MS);
+        var comesAfterIt = scope.send(busy, Draft.of());
+        world.runFor(10 * MS);
+        answer.run();
+        await(comesAfterIt);
+        await(meetsTheLock);
     }
 
     @Test

@@ -77,7 +77,8 @@ final class Round {
                     root, (int) Math.max(500, ORDERS * context.options().intensity()));
             if (!loadAndBreak(faultsMs)) return false;
             BooleanSupplier ticketsEnded = outliveTickets();
-            // The audit empties the channels, and a message that a killed program had leased is back only when that has expired.
+            // The audit empties the channels, and a message that a killed program had leased is back only when that has
+            // expired.
             if (context.options().ownsCluster() || isAlone()) poller.await(Round::hasNoPrograms, patienceMs);
             fixtureManager.audit(root, longLivedRoot());
             boolean countable = canCount(ticketsEnded);
