@@ -4,6 +4,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.platform.StillLoop;
+import io.driftwood.shard.Shard;
 import io.driftwood.simulator.Simulation;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -20,8 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs on the release's own simulator: {@code DIRECTORY SEED...}. For each seed it cuts all power in the middle of a storm, and
@@ -80,8 +84,7 @@ final class PowerCuts {
         injector.begin();
         world.runFor(random.spread(300 * World.MS, 2000 * World.MS));
         if (!takesEarly) takeAndHearNothing(taker, channel);
-        if (random.chance(70)) world.runUntil(() -> !shadows.haveNoTransactions(), World.SECOND);
-        world.runFor(random.below(3 * World.MS));
+        if (random.chance(75)) world.runUntil(this::mayHaveADecisionOnItsWay, 2 * World.SECOND);
 
         workload.stop();
         workload.programs().forEach(program -> program.die(true));
@@ -95,6 +98,15 @@ final class PowerCuts {
         Files.write(directory.resolve("census"), new VirtualClient("census", world, net, cluster.seeds()).census());
         cluster.close();
         shadows.close();
+    }
+
+    private boolean mayHaveADecisionOnItsWay() {
+        List<Shard> shards = IntStream.of(cluster.openShards())
+                .mapToObj(shadows::shard)
+                .filter(Objects::nonNull)
+                .toList();
+        return shards.stream().anyMatch(shard -> shard.preparedTransactions() > 0)
+                && shards.stream().anyMatch(shard -> shard.undeliveredBytes() > 0);
     }
 
     /** If the take arrives, the only copy of its message is then in a recorded reply. */
