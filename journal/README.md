@@ -53,6 +53,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [Names in DNS](dns.md) | Dial what a name last stood for, and look it up meanwhile, past the JVM's cache | With DNS out, two stalls stopped every write |
 | [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
+| [Converting stored data](converting.md) | The release's own jars replay each copy, and describe it in a form that is free of any layout | Replaying old entries in the node tied every later change to every earlier format |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
 | [Using the nodes that are added](elasticity.md) | Move only whole members, pool each node's memory, and send new objects where there is room | A cluster that had changed was refused at 25 to 50% of its memory, and now at 94 to 99% |

@@ -3,7 +3,7 @@ package io.driftwood.convert;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
-import io.driftwood.platform.StillLoop;
+import io.driftwood.platform.Loop;
 import io.driftwood.shard.Shard;
 import io.driftwood.simulator.Simulation;
 import io.driftwood.simulator.check.ShadowShards;
@@ -73,6 +73,7 @@ final class PowerCuts {
 
     private void run(Path directory) throws Exception {
         await("the cluster forms", () -> cluster.map().rootShard() != 0);
+        if (random.chance(30)) forceARecovery();
         var taker = new VirtualClient("taker", world, net, cluster.seeds());
         Ref channel = taker.await(taker.calls.openChannel(Place.anywhere(), 3));
         taker.await(taker.calls.setRoot("owed", channel));
@@ -90,7 +91,7 @@ final class PowerCuts {
         workload.programs().forEach(program -> program.die(true));
         taker.process.kill(true);
         for (Machine machine : cluster.machines()) machine.crash(true);
-        for (Machine machine : cluster.machines()) save(machine, directory.resolve("disks/" + machine));
+        for (Machine machine : cluster.machines()) save(machine, taker.process, directory.resolve("disks/" + machine));
 
         injector.heal();
         cluster.machines().forEach(Machine::start);
@@ -98,6 +99,14 @@ final class PowerCuts {
         Files.write(directory.resolve("census"), new VirtualClient("census", world, net, cluster.seeds()).census());
         cluster.close();
         shadows.close();
+    }
+
+    /** A node goes for good while others restart. The shards that are forced on then give out generations of a later epoch. */
+    private void forceARecovery() throws ReflectiveOperationException {
+        world.runFor(300 * World.MS);
+        var scene = Simulation.class.getDeclaredMethod("loseMajority");
+        scene.setAccessible(true);
+        scene.invoke(simulation);
     }
 
     private boolean mayHaveADecisionOnItsWay() {
@@ -117,9 +126,9 @@ final class PowerCuts {
         world.runFor(20 * World.MS);
     }
 
-    private void save(Machine machine, Path directory) throws Exception {
+    private void save(Machine machine, Loop anyLoop, Path directory) throws Exception {
         Files.createDirectories(directory);
-        Disk disk = machine.disk().copy().mount(new StillLoop(random));
+        Disk disk = machine.disk().copy().mount(anyLoop);
         for (String file : disk.list()) {
             ByteBuffer bytes = disk.allocate((int) disk.size(file));
             disk.readNow(file, 0, bytes);

@@ -38,11 +38,19 @@ public final class Depot {
     @Immutable
     public record Shipment(long number, String terminal, String notes) {
         static final Index<Shipment, String> BY_TERMINAL = Index.of("terminal", String.class, Shipment::terminal);
+        static final Index<Shipment, Side> BY_SIDE = Index.of("side", Side.class, each -> Side.PORT);
 
         static Shipment of(long number) {
             return new Shipment(number, "T" + number % TERMINALS, "x".repeat((int) (number % 300)));
         }
     }
+
+    public enum Side {
+        PORT,
+        STARBOARD
+    }
+
+    public record Berth(String terminal, Side side) {}
 
     private interface Step {
         /** Returns what has been confirmed. */
@@ -52,6 +60,7 @@ public final class Depot {
     private final Driftwood heap;
     private final Schema schema;
     private final HeapMap<Long, Shipment> shipments;
+    private final HeapMap<Berth, Shipment> berths;
     private final HeapList<Shipment> arrivals;
     private final List<Integer> shards;
 
@@ -59,6 +68,7 @@ public final class Depot {
         heap = Driftwood.connect(seeds.split(","));
         schema = Schema.declare(heap, Shipment.class);
         shipments = HeapMap.open(schema, "shipments", Long.class, Shipment.class, Shipment.BY_TERMINAL);
+        berths = HeapMap.open(schema, "berths", Berth.class, Shipment.class, Shipment.BY_SIDE);
         arrivals = HeapList.open(schema, "arrivals", Shipment.class);
         shards = heap.nodes().stream().flatMap(node -> node.shards().stream()).sorted().toList();
     }
@@ -82,6 +92,7 @@ public final class Depot {
         try (Scope scope = heap.scope(PATIENCE)) {
             for (int i = 0; i < ACCOUNTS; i++)
                 scope.setRoot("account " + i, scope.allocate(shard(i), Draft.of(1, 1, 2, 0).setLong(0, BALANCE)));
+            berths.put(schema.in(scope), new Berth("T1", Side.STARBOARD), Shipment.of(1));
             scope.setRoot("jobs", scope.openChannel(shard(1), 1_000_000));
             scope.setRoot("nomad", scope.allocate(shard(2), Draft.of().longs(0)));
         }
@@ -198,6 +209,11 @@ public final class Depot {
                     "the list",
                     LongStream.range(0, size).mapToObj(Shipment::of).toList(),
                     arrivals.stream(typed).map(each -> each.value()).toList());
+            expect(
+                    "the berths",
+                    List.of(new Berth("T1", Side.STARBOARD)),
+                    berths.find(typed, Shipment.BY_SIDE, Side.PORT).map(each -> each.key()).toList());
+            expect("a berth", Shipment.of(1), berths.get(typed, new Berth("T1", Side.STARBOARD)));
             String[] moved = linesOf(lines, "moved").getLast();
             Ref nomad = scope.getRoot("nomad");
             expect("the id of what has moved", moved[2], "" + nomad.id());

@@ -57,7 +57,12 @@ final class Description {
     }
 
     void undecided(long ref, int program, long transaction, byte[] ifCommitted, byte[] ifAborted) {
-        next(UNDECIDED).i64(ref).i32(program).i64(transaction).bytes(ifCommitted).bytes(ifAborted);
+        next(UNDECIDED)
+                .i64(ref)
+                .i32(program)
+                .i64(transaction)
+                .bytes(ifCommitted)
+                .bytes(ifAborted);
     }
 
     /** Call it in the order of the slots. Neighbours mostly have the same generation, and share a record. */

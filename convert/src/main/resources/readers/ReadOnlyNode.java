@@ -58,7 +58,8 @@ final class ReadOnlyNode {
     /** Runs the loop until there is a result, or returns null once nothing is left to run. */
     <T> T await(Supplier<T> result) {
         T found = result.get();
-        for (; found == null && !due.isEmpty(); found = result.get()) due.remove().run();
+        for (; found == null && !due.isEmpty(); found = result.get())
+            due.remove().run();
         return found;
     }
 

@@ -1,2 +1,2 @@
-/** Reads format 7, with the jars of the release at commit 8f28e373. */
+/** What is particular to format 7, which is that of the release at commit 8f28e373. */
 package io.driftwood.shard;

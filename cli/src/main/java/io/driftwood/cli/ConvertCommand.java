@@ -57,6 +57,13 @@ final class ConvertCommand implements Runnable {
             description = "Nodes whose directories are missing or damaged. No two may share a shard.")
     private List<Address> without = new ArrayList<>();
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "NAME",
+            scope = ScopeType.INHERIT,
+            description = "For a backup, or a cluster from before they had names. No cluster may have had it.")
+    private String name = "";
+
     @Option(names = "--verbose", scope = ScopeType.INHERIT, description = "Names each file that is moved.")
     private boolean isVerbose;
 
@@ -80,7 +87,12 @@ final class ConvertCommand implements Runnable {
 
     @Override
     public void run() {
-        with(converter -> InPlaceConversion.run(converter, directory, without()));
+        with(converter -> InPlaceConversion.run(converter, directory, without(), this::nameIfNone));
+    }
+
+    /** A local cluster's nodes are started with the name that its directory has. */
+    private String nameIfNone() {
+        return LocalCluster.nameOf(directory).orElse(name);
     }
 
     abstract static class Step implements Runnable {
@@ -119,7 +131,7 @@ final class ConvertCommand implements Runnable {
 
         @Override
         public void run() {
-            parent.with(converter -> converter.plan(surveys, parent.without(), to));
+            parent.with(converter -> converter.plan(surveys, parent.without(), parent.name, to));
             System.out.println("Give " + to + " to every node, for `convert apply`.");
         }
     }
@@ -150,9 +162,6 @@ final class ConvertCommand implements Runnable {
         @Option(names = "--to", required = true, paramLabel = "DIR", description = "Empty, or not there.")
         private Path to = Path.of("");
 
-        @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "No cluster may have had it.")
-        private String name = "";
-
         @Option(
                 names = "--allow-killed",
                 description = "You vouch that every node had ended, though some did not stop cleanly.")
@@ -160,6 +169,9 @@ final class ConvertCommand implements Runnable {
 
         @Override
         public void run() {
+            String name = parent.name;
+            if (name.isEmpty())
+                throw new CommandException("a restored cluster needs a new name. Give it with --cluster");
             parent.with(converter -> {
                 SortedMap<String, Path> made =
                         BackupConversion.run(converter, from, to, name, parent.without(), allowsKilled);

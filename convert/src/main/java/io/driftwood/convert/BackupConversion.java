@@ -44,7 +44,7 @@ public final class BackupConversion {
             throw new ConversionException(from + " must hold a copy of each node's data directory");
         int format = formatOf(sources.getFirst());
         Release release = converter.release(format);
-        checkOfOneMoment(release, from, without, allowsKilled);
+        if (release.format.checksBackups()) checkOfOneMoment(release, from, without, allowsKilled);
 
         List<Survey> surveys = new ArrayList<>();
         for (Path source : sources) {

@@ -10,6 +10,7 @@ import io.driftwood.convert.Survey.OfShard;
 import io.driftwood.convert.Survey.Position;
 import io.driftwood.founding.FoundingPlan;
 import io.driftwood.founding.ShardCopy;
+import io.driftwood.node.NodeSettings;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -126,18 +128,20 @@ final class ConversionPlanner {
         return CopyChoice.of(shard, byNode, committed, placed, former.epochs().getOrDefault(shard, 0));
     }
 
-    /** @param name the new cluster's, or null for the one that it has */
-    ConversionPlan plan(int format, @Nullable String name, RandomGenerator random) {
+    /** @param nameIfNone asked only if the cluster has had none. It may be empty too */
+    ConversionPlan planInPlace(int format, Supplier<String> nameIfNone, RandomGenerator random) {
+        return plan(format, formerName().isEmpty() ? nameIfNone.get() : formerName(), random);
+    }
+
+    ConversionPlan plan(int format, String name, RandomGenerator random) {
+        if (name.isEmpty())
+            throw new ConversionException(
+                    "a cluster of that release had no name, and now needs one. Give it with --cluster");
+        NodeSettings.checkClusterName(name);
         List<ShardCopy> sources = new ArrayList<>();
         choices.forEach((shard, choice) -> sources.add(new ShardCopy(shard, choice.node(), NewFiles.POSITION)));
         FoundingPlan founding = FoundingPlan.draw(
-                name != null ? name : formerName(),
-                map.withAncestry(ancestry()),
-                absent,
-                sources,
-                Set.of(),
-                FoundingPlan.OtherCopies.DELETE,
-                random);
+                name, map.withAncestry(ancestry()), absent, sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random);
         LooseEnds looseEnds = LooseEnds.of(choices.values().stream()
                 .map(choice -> ((OfShard) choice.copy().content()).looseEnds())
                 .toList());

@@ -87,8 +87,9 @@ public final class Converter implements AutoCloseable {
      *
      * @param surveys holds every node's survey
      * @param without the addresses of nodes whose directories can't be had
+     * @param nameIfNone for a cluster from before clusters had names
      */
-    public void plan(Path surveys, Set<String> without, Path to) throws IOException {
+    public void plan(Path surveys, Set<String> without, String nameIfNone, Path to) throws IOException {
         // Nodes that were given different plans would found different clusters, and each wait for the other's nodes.
         if (Files.exists(to))
             throw new ConversionException(
@@ -107,7 +108,7 @@ public final class Converter implements AutoCloseable {
             }
         }
         if (all.isEmpty()) throw new ConversionException(surveys + " has no surveys");
-        ConversionPlan plan = new ConversionPlanner(all, without).plan(format, null, random);
+        ConversionPlan plan = new ConversionPlanner(all, without).planInPlace(format, () -> nameIfNone, random);
         CarriedFile.PLAN.write(to, plan::write);
         explain(plan);
     }

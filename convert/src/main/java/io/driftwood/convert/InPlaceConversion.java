@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Takes all the steps for a cluster whose directories are under one, as a local cluster's are. Nothing changes until there is a
@@ -24,21 +25,27 @@ public final class InPlaceConversion {
     private static final long LEFT_OUT = 0;
 
     private final Converter converter;
+    private final Supplier<String> nameIfNone;
     private final List<NodeDirectory> directories = new ArrayList<>();
 
-    private InPlaceConversion(Converter converter) {
+    private InPlaceConversion(Converter converter, Supplier<String> nameIfNone) {
+        this.nameIfNone = nameIfNone;
         this.converter = converter;
     }
 
-    /** @param without the addresses of nodes whose directories are missing or damaged */
-    public static void run(Converter converter, Path top, Set<String> without) throws IOException {
+    /**
+     * @param without the addresses of nodes whose directories are missing or damaged
+     * @param nameIfNone for a cluster from before clusters had names
+     */
+    public static void run(Converter converter, Path top, Set<String> without, Supplier<String> nameIfNone)
+            throws IOException {
         if (!Files.isDirectory(top)) throw new ConversionException("there is no directory " + top);
         List<Path> found = DataDirectories.under(top);
         if (found.isEmpty()) throw new ConversionException(top + " has no node's data");
         if (found.contains(top))
             throw new ConversionException(top + " is one node's directory, and a cluster is converted as a whole."
                     + " See Upgrading in docs/operations.md");
-        var conversion = new InPlaceConversion(converter);
+        var conversion = new InPlaceConversion(converter, nameIfNone);
         try {
             for (Path data : found) conversion.directories.add(converter.lock(data));
             conversion.convert(top, without);
@@ -91,7 +98,7 @@ public final class InPlaceConversion {
             }
         }
         if (surveys.isEmpty()) throw new ConversionException("none of the directories can be used");
-        ConversionPlan plan = new ConversionPlanner(surveys, without).plan(format, null, converter.random);
+        ConversionPlan plan = new ConversionPlanner(surveys, without).planInPlace(format, nameIfNone, converter.random);
         DurableFiles.delete(planFile);
         for (var each : guards.entrySet()) each.getKey().putGuard(format, each.getValue());
         CarriedFile.PLAN.write(planFile, plan::write);

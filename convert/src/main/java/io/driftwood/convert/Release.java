@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An earlier release, with a reader that has been compiled against it. Each reading is a process, which only reads. */
 final class Release implements AutoCloseable {
-    private static final List<String> COMMON_SOURCES = List.of("ReaderMain", "ReadOnlyNode", "Description");
     private static final int REFUSED = 3;
 
     private static final List<String> JVM_OPTIONS = List.of(
@@ -75,8 +74,7 @@ final class Release implements AutoCloseable {
         JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
         if (compiler == null) throw new ConversionException("convert needs a JDK, and this Java has no compiler");
         List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", scratch.toString(), "-cp", classPath()));
-        for (String source : Stream.concat(COMMON_SOURCES.stream(), format.sources().stream())
-                .toList()) {
+        for (String source : format.sources()) {
             Path file = scratch.resolve(Path.of(source).getFileName() + ".java");
             try (InputStream text = Release.class.getResourceAsStream("/readers/" + source + ".java")) {
                 Files.copy(Objects.requireNonNull(text), file);

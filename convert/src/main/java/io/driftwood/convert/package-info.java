@@ -19,7 +19,7 @@
  *   <li>The nodes start, and found the cluster. Replication then copies each shard from the node that built it to its other members.
  * </ol>
  *
- * <p>To read a further format, list it in {@link io.driftwood.convert.ReleasedFormat}, and give it a reader in {@code
+ * <p>To read a further format, list it in {@link io.driftwood.convert.ReleasedFormat}, and give it a reader, or its particulars, in {@code
  * src/main/resources/readers}. A new layout of the heap changes only {@code ShardBuilder}.
  */
 package io.driftwood.convert;

@@ -106,7 +106,10 @@ class CopyChoiceTest {
     void soIsOneThatWentThroughAnotherFullRestart() {
         give(1, true, new Position(0, 2, 8, new Lineage(List.of(new Lineage.Recovery(6, 11))), VOTERS, List.of()));
         for (int node = 2; node <= 3; node++)
-            give(node, true, new Position(0, 2, 9, new Lineage(List.of(new Lineage.Recovery(6, 22))), VOTERS, List.of()));
+            give(
+                    node,
+                    true,
+                    new Position(0, 2, 9, new Lineage(List.of(new Lineage.Recovery(6, 22))), VOTERS, List.of()));
         assertRefused("two pasts");
     }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ class SimulatedConversionTest {
     /** How often each of the rarer things has been met. */
     private final Map<String, Integer> met = new ConcurrentSkipListMap<>();
 
+    private int format;
     private Path scratch = Path.of("");
     private Path release = Path.of("");
 
@@ -53,8 +55,18 @@ class SimulatedConversionTest {
 
     @Test
     void itServesWhatTheReleaseWouldHave(@TempDir Path temporary) throws Exception {
+        compareWithTheReleaseOf(7, temporary);
+    }
+
+    @Test
+    void andWhatTheReleaseBeforeWouldHave(@TempDir Path temporary) throws Exception {
+        compareWithTheReleaseOf(3, temporary);
+    }
+
+    private void compareWithTheReleaseOf(int version, Path temporary) throws Exception {
+        format = version;
         scratch = temporary;
-        release = ReleaseJars.fromHistory(7, System.out::println);
+        release = ReleaseJars.fromHistory(format, System.out::println);
         compilePowerCuts();
         try (var threads = Executors.newFixedThreadPool(THREADS)) {
             List<Future<?>> runs = new ArrayList<>();
@@ -72,7 +84,7 @@ class SimulatedConversionTest {
             }
         }
         System.out.println(met);
-        for (String rare : List.of("deliveries", "commits", "takes", "interruptions"))
+        for (String rare : List.of("deliveries", "commits", "takes", "interruptions", "forced recoveries"))
             assertTrue(met.getOrDefault(rare, 0) > 0, "no seed has met " + rare + ": " + met);
     }
 
@@ -131,29 +143,38 @@ class SimulatedConversionTest {
         Map<Path, Map<String, Integer>> before = new TreeMap<>();
         for (Path directory : directories) before.put(directory, hashes(directory));
         convertWithInterruptions(top, random);
-        for (Path directory : directories) assertEquals(before.get(directory), hashes(directory.resolve("format-7")));
+        for (Path directory : directories)
+            assertEquals(before.get(directory), hashes(directory.resolve("format-" + format)));
         try (var cluster = new VirtualCluster(directories, random)) {
-            compare(Files.readAllLines(run.resolve("census")), cluster.census());
+            List<String> expected = Files.readAllLines(run.resolve("census"));
+            List<String> found = cluster.census();
+            compare(expected, found);
+            assertEquals(
+                    beginning(found, "message ").size()
+                            - beginning(expected, "message ").size(),
+                    cluster.repeats,
+                    "just those that were put back are repeats");
         }
         FileTrees.delete(run);
     }
 
     private void convertWithInterruptions(Path top, SeededRandom random) throws IOException {
+        var isFirstBuild = new AtomicBoolean(true);
         Consumer<String> interrupter = change -> {
             assertNoNodeCouldStartOnAPart(top);
-            if (change.endsWith("converted") && change.contains(File.separator + "n1")) countLooseEnds(top);
+            if (change.endsWith("converted") && isFirstBuild.getAndSet(false)) countLooseEnds(top);
             if (random.chance(2)) throw new Interruption();
         };
         Set<String> without = new HashSet<>();
         try (var converter = new Converter(release, _ -> {}, interrupter, SIMULATED_BLOCK_BYTES)) {
             while (true) {
                 try {
-                    InPlaceConversion.run(converter, top, without);
+                    InPlaceConversion.run(converter, top, without, () -> "simulated");
                     return;
                 } catch (Interruption e) {
                     met.merge("interruptions", 1, Integer::sum);
                 } catch (ConversionException e) {
-                    // The directory has listed a node that had yet to save its first map.
+                    // A listed node has gone for good, or had yet to save its first map.
                     String[] parts = String.valueOf(e.getMessage()).split("add --without ", 2);
                     if (parts.length < 2 || !without.addAll(List.of(parts[1].split(",", -1)))) throw e;
                 }
@@ -181,8 +202,9 @@ class SimulatedConversionTest {
 
     private void countLooseEnds(Path top) {
         try {
-            LooseEnds ends = ConversionPlan.read(CarriedFile.PLAN.read(top.resolve("conversion.plan")))
-                    .looseEnds();
+            ConversionPlan plan = ConversionPlan.read(CarriedFile.PLAN.read(top.resolve("conversion.plan")));
+            met.merge("forced recoveries", plan.founding().map().ancestry().era(), Integer::sum);
+            LooseEnds ends = plan.looseEnds();
             met.merge("deliveries", ends.deliveries().size(), Integer::sum);
             met.merge("commits", ends.commits().size(), Integer::sum);
             met.merge("shortcuts", ends.shortcuts().size(), Integer::sum);

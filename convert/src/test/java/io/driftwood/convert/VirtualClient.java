@@ -34,6 +34,7 @@ final class VirtualClient {
     final SimulatedProcess process;
     final Driftwood heap;
     final AsyncScope calls;
+    final List<Message> received = new ArrayList<>();
     private final World world;
     private final Queue<Ref> unread = new ArrayDeque<>();
     private final Set<Long> found = new HashSet<>();
@@ -86,6 +87,7 @@ final class VirtualClient {
         while (true) {
             Optional<Message> next = await(calls.receive(channel, Duration.ZERO));
             if (next.isEmpty()) return;
+            received.add(next.get());
             lines.add("message of " + channel.id() + " is " + fields(next.get().view()));
         }
     }

@@ -2,6 +2,7 @@ package io.driftwood.convert;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.Message;
 import io.driftwood.node.HostProcess;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
@@ -33,17 +34,24 @@ import org.jspecify.annotations.Nullable;
 final class VirtualCluster implements AutoCloseable {
     private static final List<String> SEEDS = List.of("n1:7000", "n2:7000", "n3:7000");
 
+    private static final int MAX_HOSTS = 30;
+
     private final World world = new World(null);
     private final SeededRandom random;
     private final SimulatedNetwork net;
     private final Tuning tuning;
     private final List<Host> hosts = new ArrayList<>();
 
+    /** How many of the messages in the census came as repeats. */
+    long repeats;
+
     /** @param directories each is named for its node's address */
     VirtualCluster(List<Path> directories, SeededRandom random) throws IOException {
         this.random = random;
         net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(World.MS));
         tuning = Tuning.draw(random.split()).withMemory(1 << 28);
+        // The map may list a machine that has gone for good.
+        for (int number = 1; number <= MAX_HOSTS; number++) net.addHost("n" + number, Link.Role.NODE);
         for (Path directory : directories) hosts.add(new Host(directory));
     }
 
@@ -130,7 +138,10 @@ final class VirtualCluster implements AutoCloseable {
                         + hosts.stream()
                                 .map(each -> each.node == null ? null : each.node.health())
                                 .toList());
-        return new VirtualClient("census", world, net, SEEDS).census();
+        var client = new VirtualClient("census", world, net, SEEDS);
+        List<String> lines = client.census();
+        repeats = client.received.stream().filter(Message::isRepeat).count();
+        return lines;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -138,6 +139,17 @@ public final class LocalCluster implements AutoCloseable {
     /** If a backup is of a local cluster's whole directory, makes one of the restored data too, and returns true. */
     public static boolean finishRestore(Path backup, Path restored, String name) throws IOException {
         return new ClusterDirectory(restored).takeOver(new ClusterDirectory(backup), name);
+    }
+
+    /** The name of the local cluster in a directory, if there is one. One that has had none is given one now. */
+    public static Optional<String> nameOf(Path directory) {
+        Path seeds = directory.resolve(ClusterOptions.SEEDS_FILE);
+        try {
+            if (Files.notExists(seeds)) return Optional.empty();
+            return Optional.of(new ClusterDirectory(directory).prepare(Files.readAllLines(seeds)));
+        } catch (IOException e) {
+            throw new CommandException("cannot use " + directory + ": " + e);
+        }
     }
 
     public static void delete(Path tree) {

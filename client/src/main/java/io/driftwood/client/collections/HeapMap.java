@@ -146,10 +146,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             View view = scope.raw().read(found);
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
             String remembered = view.getString(0);
-            if (!remembered.startsWith(declaration + TO))
+            int keysAt = declaration.length() - codec.declaration().length();
+            int keysEnd = remembered.lastIndexOf(TO);
+            if (!remembered.startsWith(declaration.substring(0, keysAt))
+                    || keysEnd < keysAt
+                    || !codec.matches(remembered.substring(keysAt, keysEnd)))
                 throw new DeclarationException(
                         "expected a " + declaration + ", but found a " + remembered + codec.advice());
-            ElementTypes.expect(remembered.substring(declaration.length() + TO.length()), type);
+            ElementTypes.expect(remembered.substring(keysEnd + TO.length()), type);
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);

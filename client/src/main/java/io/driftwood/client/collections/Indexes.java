@@ -145,7 +145,7 @@ final class Indexes<V> implements AutoCloseable {
             String declaration = header.getString(number + 1);
             String name = declaration.substring(0, declaration.indexOf(' '));
             Index<V, ?> index = declared.get(name);
-            if (root != null && index != null && !declaration.equals(declarationOf(index)))
+            if (root != null && index != null && !index.codec.matches(declaration.substring((name + " by ").length())))
                 throw new DeclarationException("the heap has the index '" + declaration + "', not '"
                         + declarationOf(index) + "'" + index.codec.advice());
             BTree tree = root == null ? null : new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS);

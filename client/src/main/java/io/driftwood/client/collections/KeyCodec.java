@@ -162,6 +162,11 @@ record KeyCodec<K>(
         return meaning.isEmpty() ? name : name + " as " + meaning;
     }
 
+    /** Whether the heap's word is of this type. Data that was converted from disk format 3 has only the {@link #name}. */
+    boolean matches(String remembered) {
+        return remembered.equals(declaration()) || remembered.equals(name);
+    }
+
     /** The end of a message that says that the heap remembers another. */
     String advice() {
         return meaning.isEmpty()

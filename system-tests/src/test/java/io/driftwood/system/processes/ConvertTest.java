@@ -20,7 +20,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Directories that the release itself wrote under load are converted as the manual says, and all that it confirmed reads back. */
@@ -30,16 +29,11 @@ class ConvertTest extends ClusterCase {
     private static final List<String> KINDS =
             List.of("put", "listed", "transfer", "moved", "sent", "got", "ticket", "dropped");
 
-    private static Path release = Path.of("");
-
-    @BeforeAll
-    static void buildTheRelease() throws IOException {
-        release = ReleaseJars.fromHistory(7, System.out::println);
-    }
+    private Path release = Path.of("");
 
     @Test
     void aClusterThatWasStoppedCleanlyIsConvertedInPlace() throws Exception {
-        loadUntil(() -> LocalCluster.stopAll(home()));
+        loadUntil(7, () -> LocalCluster.stopAll(home()));
         Map<String, Integer> before = nodesFiles(data(1));
         driftwood().fails("cluster up --dir cluster --memory 512m", "is in format 7", "driftwood convert");
         assertEquals(before, nodesFiles(data(1)));
@@ -56,7 +50,7 @@ class ConvertTest extends ClusterCase {
 
     @Test
     void oneThatWasKilledIsConvertedMachineByMachine() throws Exception {
-        loadUntil(this::killNodes);
+        loadUntil(7, this::killNodes);
         Files.createDirectory(directory().resolve("surveys"));
         String ofRelease = " --release " + release;
         for (int node = 1; node <= NODES; node++) {
@@ -76,7 +70,7 @@ class ConvertTest extends ClusterCase {
 
     @Test
     void aBackupThatLacksANodeIsRestoredUnderANewName() throws Exception {
-        loadUntil(() -> LocalCluster.stopAll(home()));
+        loadUntil(7, () -> LocalCluster.stopAll(home()));
         Path backup = directory().resolve("backup");
         assertEquals("", output(List.of("cp", "-R", home().toString(), backup.toString())));
         LocalCluster.delete(backup.resolve("node-2/data"));
@@ -88,6 +82,13 @@ class ConvertTest extends ClusterCase {
         driftwood().succeeds(line + " --without " + address(2), "cluster up --dir restored");
         assertEquals(before, nodesFiles(backup.resolve("node-1/data")));
         startAndCheck(directory().resolve("restored"));
+    }
+
+    @Test
+    void oneOfTheReleaseBeforeIsConvertedToo() throws Exception {
+        loadUntil(3, this::killNodes);
+        driftwood().succeeds("convert --dir cluster", "format 3", "Converted");
+        startAndCheck(home());
     }
 
     private Commands driftwood() {
@@ -115,7 +116,8 @@ class ConvertTest extends ClusterCase {
     }
 
     /** The program outlives the nodes, and so has calls of every kind in flight as they end. */
-    private void loadUntil(Runnable end) throws Exception {
+    private void loadUntil(int format, Runnable end) throws Exception {
+        release = ReleaseJars.fromHistory(format, System.out::println);
         try {
             load(end);
         } finally {
@@ -176,7 +178,7 @@ class ConvertTest extends ClusterCase {
         awaitMembersAgree();
     }
 
-    private static List<String> java(String main, List<String> arguments) {
+    private List<String> java(String main, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + release.resolve("command.options"),
@@ -187,7 +189,7 @@ class ConvertTest extends ClusterCase {
         return command;
     }
 
-    private static String ofRelease(List<String> arguments) throws IOException {
+    private String ofRelease(List<String> arguments) throws IOException {
         return output(java("io.driftwood.cli.Main", arguments));
     }
 

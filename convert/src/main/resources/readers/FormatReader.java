@@ -9,7 +9,6 @@ import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.LogCursor;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
-import io.driftwood.server.disk.Seal;
 import io.driftwood.shard.ReadOnlyNode.Refusal;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.GroupLog;
@@ -37,19 +36,12 @@ final class FormatReader {
 
     FormatReader(ReadOnlyNode node) throws IOException {
         this.node = node;
-        Seal seal = Seal.read(node.directory);
-        var files = Seal.measure(node.directory);
-        files.keySet().retainAll(node.disk.list());
-        String difference = seal == null ? null : seal.difference(files);
-        if (difference != null) throw new Refusal("it is not as its node left it: " + difference);
-        if (Seal.wasIncomplete(node.directory)) throw new Refusal("it is a copy that was incomplete");
+        Particulars.checkFiles(node);
         storage = Storage.open(node.disk, node.loop, StorageSettings.DEFAULT);
-        if (!storage.lost().isEmpty())
-            throw damage(storage.lost().firstEntry().getValue());
-        if (storage.hasLostItsEnd()) throw damage("its log has lost its end");
+        if (!storage.lost().isEmpty()) throw damage(storage.lost().firstEntry().getValue());
         for (GroupLog group : storage.groups()) logs.put(group.id(), new RaftLog(group.id(), storage, noCache));
-        if (!storage.hadHeadRecord() && logs.values().stream().anyMatch(log -> !log.isEmpty()))
-            throw damage("the record of where its log ends is missing");
+        if (Particulars.mayHaveLostItsEnd(storage, logs.values().stream().anyMatch(log -> !log.isEmpty())))
+            throw damage("its log has lost its end, or the record of where that is");
     }
 
     private static Refusal damage(String what) {
@@ -61,8 +53,7 @@ final class FormatReader {
         Writer out = new Writer();
         if (saved != null) {
             Reader owner = Reader.of(saved);
-            out.string(owner.string()).string(owner.string());
-            owner.i64(); // The id of a cluster that it had begun to found.
+            out.string(owner.string()).string(Particulars.readName(owner));
             writeMap(ClusterIdentity.read(owner).map(), out);
         } else if (logs.values().stream().allMatch(RaftLog::isEmpty)) {
             writeMap(ClusterMap.EMPTY, out.string("").string(""));
@@ -76,7 +67,7 @@ final class FormatReader {
         out.i32(held.size());
         for (int group : held) {
             RaftLog log = logs.get(group);
-            out.i32(group).bool(log.isWhole()).list(undecidedPositions(log), FormatReader::writePosition);
+            out.i32(group).bool(Particulars.isWhole(log)).list(undecidedPositions(log), FormatReader::writePosition);
             if (group == Refs.DIRECTORY) {
                 writeDirectory(log, out);
             } else {
@@ -111,27 +102,30 @@ final class FormatReader {
     private static void writePosition(LogPosition position, Writer out) {
         Configuration members = position.configuration();
         out.i32(members.epoch()).i32(position.term()).i64(position.index());
-        out.list(members.lineage().recoveries(), (each, to) -> to.i64(each.index()).i32(each.mark()));
+        Particulars.writeLineage(members, out);
         out.list(members.voters(), (each, to) -> to.i32(each.node()));
         out.list(members.learners(), (each, to) -> to.i32(each.node()));
     }
 
     private static void writeMap(ClusterMap map, Writer out) {
         out.i64(map.cluster()).i64(map.version());
-        out.list(map.nodes(), (each, to) -> to.i32(each.id())
-                .string(each.address())
-                .string(each.host())
-                .i64(each.memoryLimitBytes())
-                .bool(each.draining()));
+        out.list(
+                map.nodes(),
+                (each, to) -> to.i32(each.id())
+                        .string(each.address())
+                        .string(each.host())
+                        .i64(each.memoryLimitBytes())
+                        .bool(each.draining()));
         out.ints(map.directory());
-        out.list(map.shards(), (each, to) -> to.i32(each.id())
-                .ints(each.nodes())
-                .bool(each.open())
-                .i64(each.limitBytes())
-                .i32(each.epoch()));
+        out.list(
+                map.shards(),
+                (each, to) -> to.i32(each.id())
+                        .ints(each.nodes())
+                        .bool(each.open())
+                        .i64(each.limitBytes())
+                        .i32(each.epoch()));
         out.i32(map.rootShard()).i32(map.highestNode()).i32(map.highestShard());
-        out.bool(map.lost().lastEvicted() != 0);
-        out.bool(map.lost().awaited() || !map.lost().leftOut().isEmpty());
+        out.bool(Particulars.hadLoss(map)).bool(Particulars.awaitsOperator(map));
     }
 
     private void writeDirectory(RaftLog log, Writer out) {
@@ -144,7 +138,8 @@ final class FormatReader {
     }
 
     void describe(int shard, Description out) throws ReflectiveOperationException {
-        if (!logs.containsKey(shard) || logs.get(shard).isEmpty()) throw new Refusal("it has no copy of shard " + shard);
+        if (!logs.containsKey(shard) || logs.get(shard).isEmpty())
+            throw new Refusal("it has no copy of shard " + shard);
         try (var replayed = replayShard(shard)) {
             replayed.describe(logs.get(shard).lastIndex(), out);
         }
@@ -172,7 +167,7 @@ final class FormatReader {
             long index = next;
             if (EntryTag.kind(log.tagAt(index)) != EntryTag.COMMAND) continue;
             Reader entry = node.await(() -> {
-                if (log.damageAfter(0) != null) throw damage(log.damageAfter(0));
+                if (Particulars.damageIn(log) != null) throw damage(Particulars.damageIn(log));
                 return cursor.get(index, log.lastIndex());
             });
             if (entry == null) throw damage("its entry " + index + " can't be read");

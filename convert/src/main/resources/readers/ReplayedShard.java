@@ -16,11 +16,16 @@ import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** A shard of the release, as a follower that is given one copy's checkpoint and entries. */
 final class ReplayedShard implements AutoCloseable {
+    /** @param before the slot of its before-image */
+    private record Written(TransactionId by, int before) {}
+
     private final Shard shard;
     private final ShardState state;
     private final Heap heap;
@@ -61,7 +66,8 @@ final class ReplayedShard implements AutoCloseable {
                 }
                 TransactionId id = TransactionId.read(in);
                 Writer commit = new Writer().i32(queue.destination).i32(id.program());
-                if (kind == DeliveryKind.COMMIT) commits.add(commit.i64(id.number()).toArray());
+                if (kind == DeliveryKind.COMMIT)
+                    commits.add(commit.i64(id.number()).toArray());
             }
         }
         out.list(objects, (each, to) -> to.raw(each, 0, each.length));
@@ -79,7 +85,13 @@ final class ReplayedShard implements AutoCloseable {
     }
 
     void describe(long lastIndex, Description out) {
-        out.head(heap.shard(), lastIndex, heap.slotCount(), heap.baseGeneration());
+        out.head(heap.shard(), lastIndex, heap.slotCount(), Particulars.baseGeneration(state));
+        Map<Long, Written> undecided = new HashMap<>();
+        for (LockTable.Prepared transaction : state.locks.prepared()) {
+            for (LockTable.Lock lock : transaction.locks)
+                if (lock.isExclusive())
+                    undecided.put(lock.object(), new Written(transaction.id, Refs.slot(lock.beforeImage())));
+        }
         BitSet waiting = new BitSet();
         for (int slot = 0; slot < heap.slotCount(); slot++) {
             if (heap.live().get(slot) && heap.type(slot) == ObjectLayout.CHANNEL) describeChannel(slot, waiting, out);
@@ -91,29 +103,23 @@ final class ReplayedShard implements AutoCloseable {
                     || type == ObjectLayout.BEFORE_IMAGE
                     || (type == ObjectLayout.MESSAGE && !waiting.get(slot)))
                 out.unused(slot, Refs.generation(heap.refAt(slot)));
-            else if (type != ObjectLayout.CHANNEL && type != ObjectLayout.MESSAGE) describeObject(slot, out);
+            else if (type != ObjectLayout.CHANNEL && type != ObjectLayout.MESSAGE) describeObject(slot, undecided, out);
         }
         state.pins.forEachRoot(out::root);
-        state.pins.forEachTicket(
-                ticket -> out.ticket(ticket.number(), ticket.ref(), ticket.endMs() - state.clockMs, ticket.token()));
+        state.pins.forEachTicket(ticket ->
+                out.ticket(ticket.number(), ticket.ref(), ticket.endMs() - state.clockMs, Particulars.tokenOf(ticket)));
         out.end();
     }
 
     /** A prepare has written in place. An object that is moving is only frozen, and so simply stays here. */
-    private void describeObject(int slot, Description out) {
+    private void describeObject(int slot, Map<Long, Written> undecided, Description out) {
         long ref = heap.refAt(slot);
         byte[] image = image(slot, heap.type(slot));
-        LockTable.Prepared writer = state.locks.writerOf(ref);
-        if (writer == null) {
-            out.object(ref, image);
-            return;
-        }
-        LockTable.Lock lock = writer.locks.stream()
-                .filter(each -> each.object() == ref && each.isExclusive())
-                .findFirst()
-                .orElseThrow();
-        byte[] before = image(Refs.slot(lock.beforeImage()), heap.type(slot));
-        out.undecided(ref, writer.id.program(), writer.id.number(), image, before);
+        Written written = undecided.get(ref);
+        if (written == null) out.object(ref, image);
+        else
+            out.undecided(
+                    ref, written.by.program(), written.by.number(), image, image(written.before, heap.type(slot)));
     }
 
     /** A channel that is garbage may have lost its cells or their messages already. */
@@ -126,7 +132,8 @@ final class ReplayedShard implements AutoCloseable {
             waiting.set(Refs.slot(message));
             messages.add(message);
         }
-        out.channel(heap.refAt(slot), (int) heap.getLong(slot, 1), messages.build().toArray());
+        out.channel(
+                heap.refAt(slot), (int) heap.getLong(slot, 1), messages.build().toArray());
     }
 
     private byte[] image(int slot, int type) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Finds the messages whose only copy may be in a recorded reply. In this format a take unlinks its message, and the shard keeps
+ * Finds the messages whose only copy may be in a recorded reply. In these formats a take unlinks its message, and the shard keeps
  * the reply until the program says that it has it. The reply does not name the channel, so that is noted from the request, as the
  * log is replayed.
  */
@@ -40,9 +40,9 @@ final class UnansweredTakes {
         while (entry.hasMore()) {
             RecordKind kind = RecordKind.read(entry);
             Reader record = new Reader().slice(entry, entry.i32());
-            if (kind != RecordKind.WRITE && kind != RecordKind.WRITE_WITH_TOKEN) continue;
+            if (Particulars.bytesBeforeFrame(kind) < 0) continue;
             var frames = requests.computeIfAbsent(record.i32(), program -> new TreeMap<>());
-            if (kind == RecordKind.WRITE_WITH_TOKEN) record.i32();
+            record.skip(Particulars.bytesBeforeFrame(kind));
             WriteMessage write = new WriteMessage().read(record);
             frames.headMap(write.resolved(), true).clear();
             for (int place = 0; record.hasMore(); place++) {
@@ -72,11 +72,14 @@ final class UnansweredTakes {
                 long message = messageIn(results, state.heap);
                 if (message == Refs.NULL) continue;
                 Request request = frame.get(place);
-                takes.add(new Take(program, message, request != null ? request : new Request(onlyChannel(state.heap), 0)));
+                takes.add(new Take(
+                        program, message, request != null ? request : new Request(onlyChannel(state.heap), 0)));
             }
         }
         takes.sort(Comparator.comparingLong(take -> take.request.order));
-        out.list(takes, (take, to) -> to.i32(take.program).i64(take.request.channel).i64(take.message));
+        out.list(
+                takes,
+                (take, to) -> to.i32(take.program).i64(take.request.channel).i64(take.message));
     }
 
     /**
