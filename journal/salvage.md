@@ -28,7 +28,7 @@ Three things were not obvious.
   proves that the new one has committed nothing, and any number of attempts are safe. That replaced the marks of epochs on disks, and the list of intact starts.
   The directory has nobody to log its own number. So a directory with one member left takes a salvage, which then reports no loss. That needs a directory of two, which is rare, and it used to be done online.
 - **A doubted end proves nothing.** A power cut that tears a survivor's last write, beside a gone node or a lost disk, used to take `--accept-loss`, or a word with a warning. Now it takes a salvage.
-  That is the price of this design, and the simulator pays it often, since its power cuts tear on purpose. A process that is only killed tears nothing.
+  That is the price of this design. It was expected to be common in the simulator, whose power cuts tear on purpose, and came to 7 seeds in 500. A process that is only killed tears nothing.
 
 `RandomFaultsTest` first expected two of five to be excusable always. Seed 76 showed that they are not: a restart makes the voters four, and two are a majority of the three that could follow.
 
@@ -46,8 +46,13 @@ Three things were not obvious.
 
 The first draft had its own way to start a group, from a configuration with one voter. Founding's plan does that for a restore too, so it was not built.
 
+Two bugs were found by trying it. A latecomer that had set its data aside knew only its seeds, and those may all be latecomers too, so the news now comes with the addresses of the new
+directory. And a local cluster would not start again, since its launcher checks each node for the former name.
+
 ## How it is tested
 
 `SalvageTest` kills the command after each of its orders in turn, with and without a power cut, and then finishes it, or cancels it. It also runs rival commands, and lets the other past serve on.
 `SalvageCommandTest` kills every real process between two nodes' switches. In the simulator's `lost-majority` scene, 30% of operators salvage a cluster that is under load, with random
 interruptions and crashes. No write is really lost there, so no check is relaxed. Each rule above has a planted bug in `tools/bugs/scripted`.
+
+At `78942a13`, 500 seeds of `./driftwood simulate --faults lost-majority` and 600 with every fault passed. They had 225 salvages and 433 interruptions. Only 8 of those salvages were for a torn last write.

@@ -3,6 +3,7 @@ package io.driftwood.simulator;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -119,8 +120,9 @@ class SalvageTest {
                 first.start();
                 scene.world.runFor(3 * SECOND);
             };
-            scene.command(before(SalvageOrder.Switch.class, comeback, scene.nodes(Integer.MAX_VALUE)), without)
-                    .run("third", losses);
+            Salvage second =
+                    scene.command(before(SalvageOrder.Switch.class, comeback, scene.nodes(Integer.MAX_VALUE)), without);
+            assertDoesNotThrow(() -> second.run("third", losses));
             assertNull(scene.world.counts().get("salvage: a latecomer sets its data aside"));
             scene.await(() -> SalvageScene.clusters(scene.left).size() == 1);
             assertEquals(1, scene.world.counts().get("salvage: a latecomer sets its data aside"));

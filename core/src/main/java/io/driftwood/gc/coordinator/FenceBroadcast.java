@@ -46,7 +46,7 @@ final class FenceBroadcast {
 
     void tick(int[] open) {
         ExpiredPrograms fence = directory.programs();
-        // G7: a shard that is listed again after a forced recovery has missed fences, and that expires many programs.
+        // G7: the count is of fences that every open shard has had, so it starts again when there is another.
         if (open.length != fencedShards) fencedCount = 0;
         fencedShards = open.length;
         boolean isAwaited = !waiters.isEmpty() && waiters.element().expiredCount > fencedCount;
