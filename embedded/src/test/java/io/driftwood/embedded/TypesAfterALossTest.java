@@ -1,13 +1,17 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
+import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Field;
@@ -126,6 +130,25 @@ class TypesAfterALossTest {
         assertEquals(
                 new WholeParcel(7, 24, 0),
                 scope.get(Handle.of(WholeParcel.class, scope.raw().redeem(tickets.getFirst()))));
+    }
+
+    /** A cluster of the release could come to have such a registry, and keeps it when it is converted. */
+    @Test
+    void aNewObjectCanBeSetInItsTransactionThoughItsTypeHasTwoNumbers() {
+        Driftwood heap = cluster.connect();
+        Schema.declare(heap, Plums.class);
+        Scope raw = heap.scope();
+        View types = raw.read(requireNonNull(raw.getRoot(Roots.TYPES)));
+        Draft twice = Draft.of(types.type()).bytes(types.getBytes(0), types.getBytes(0));
+        assertTrue(raw.compareAndSetTypes(types.ref(), raw.allocate(Place.onShard(cluster.rootShard), twice)));
+
+        TypedScope scope = Schema.declare(heap, Plums.class).scope();
+        Handle<Plums> made = scope.transact(tx -> {
+            Handle<Plums> plums = tx.create(new Plums(1));
+            tx.set(plums, Field.of(Plums::count), 2L);
+            return plums;
+        });
+        assertEquals(new Plums(2), scope.get(made));
     }
 
     @Test

@@ -22,6 +22,11 @@ final class TypeCheck implements Deferred {
     }
 
     static void add(Schema schema, Transaction tx, Ref object, Field<?, ?> field) {
+        if (object.isPending()) {
+            // It has no id to defer anything by, and needs no read.
+            schema.numberOf(tx.recall(object).join(), field);
+            return;
+        }
         tx.deferred(object, TypeCheck.class, () -> new TypeCheck(schema, tx, object))
                 .fields
                 .add(field);

@@ -28,6 +28,7 @@ record CollectionsPlan(
         List<Integer> plays) {
 
     static CollectionsPlan draw(SeededRandom random) {
+        if (random.chance(5)) return chase(random);
         return new CollectionsPlan(
                 random.oneOf(1, 2, 2, 3),
                 random.oneOf(1, 2, 2, 3),
@@ -40,5 +41,11 @@ record CollectionsPlan(
                 random.oneOf(1, 2, 8),
                 List.of(10, random.oneOf(0, 0, 3, 10), random.oneOf(0, 1, 6), random.oneOf(0, 1, 4)),
                 MapGame.Play.drawWeights(random));
+    }
+
+    private static CollectionsPlan chase(SeededRandom random) {
+        MapPlan tiny = new MapPlan("tiny", random.chance(50), false, 4, 0, false, false);
+        return new CollectionsPlan(
+                3, 1, 4 * MS, 1000, 0, 0, 50, List.of(tiny), 1, List.of(1, 0, 0), MapGame.Play.chaseWeights());
     }
 }

@@ -4,8 +4,10 @@ import io.driftwood.client.Ref;
 import io.driftwood.simulator.collections.Versions.Form;
 import io.driftwood.simulator.world.SeededRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Chooses what one program does with one map. Half of the calls are on a few keys, so that they meet. */
 final class MapGame<V extends Record> implements Game {
@@ -35,6 +37,14 @@ final class MapGame<V extends Record> implements Game {
 
         Play(int weight) {
             this.weight = weight;
+        }
+
+        /** For a run in which readers chase values that lie away from their keys, and keep changing keys (X8). */
+        static List<Integer> chaseWeights() {
+            List<Play> plays = List.of(GET, GET, GET, GET, PUT_HANDLE, MOVE, MOVE, MOVE, SCAN);
+            return Stream.of(values())
+                    .map(play -> Collections.frequency(plays, play))
+                    .toList();
         }
 
         /** Each run leaves some out, and has much more of others. */
@@ -126,7 +136,7 @@ final class MapGame<V extends Record> implements Game {
             }
             case BUILD_OR_DROP -> {
                 String index = plan.startsBare() && turn.random.chance(50) ? "port" : "day";
-                if (open.map().dropIndex(index)) turn.books.world.count("collections: indexes dropped");
+                if (turn.ask(() -> open.map().dropIndex(index))) turn.books.world.count("collections: indexes dropped");
             }
             case DELETE -> delete(turn, open);
         }
