@@ -15,6 +15,8 @@ and is a `BadArgumentException` otherwise, whether or not a message has come. To
 The same check found that a second wait could outlast the first message's lease, so that the transaction never committed, and that a wait which was interrupted, or followed a conflict, counted against the deadline.
 The clock now stands still only until the first message, however the wait ends, and a later wait ends when half of the time left has gone.
 
-**Tests.** The cases of `ReceivesTest` from `oneThatReturnsWhileAReceiveIsOpen...` on.
+It also found that a body whose lease had ended could see both its message and what a rival had done for it, and that an exception which it then threw reached its caller. Such an exception now counts only if `EXPECT_LEASE` finds the lease still held.
+
+**Tests.** `MessagesTest.aBodyThatThrows...`. The cases of `ReceivesTest` from `oneThatReturnsWhileAReceiveIsOpen...` on.
 
 **Cost.** None for a transaction that does not receive.

@@ -552,7 +552,7 @@ public final class Transaction {
         boolean acknowledges = !ended && keepsChanges;
         ended = true;
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
-        else if (received != null) received.cancelReceives();
+        else if (received != null) spansInstants |= reads.addAll(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || !created.isEmpty())) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
             for (ChangeSet.NewObject object : created) {

@@ -6,13 +6,13 @@ import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Limit;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,8 +119,8 @@ final class TransactionLeases {
     final class OfAttempt {
         private final HandleOwner owner;
         private final List<Receiving> receives = new ArrayList<>();
-        private final Set<Access> given = new HashSet<>();
-        private final Set<Access> callersOwn = new LinkedHashSet<>();
+        private final Set<Access.Acknowledge> given = new LinkedHashSet<>();
+        private final Set<Access.Acknowledge> callersOwn = new LinkedHashSet<>();
 
         OfAttempt(HandleOwner owner) {
             this.owner = owner;
@@ -166,9 +166,17 @@ final class TransactionLeases {
             }
         }
 
-        /** When the body has ended in any way. */
-        void cancelReceives() {
+        /**
+         * When the body has thrown, or a shard has objected. X8: if a lease has ended, the body may have seen both its message and
+         * what a rival has done for that, so the failure counts only if these checks pass.
+         */
+        List<Access> giveUp() {
             for (Receiving receiving : receives) receiving.result.cancel(false);
+            synchronized (TransactionLeases.this) {
+                return Stream.concat(callersOwn.stream(), given.stream())
+                        .<Access>map(Access.ExpectLease::new)
+                        .toList();
+            }
         }
 
         /** Whether every lease that it acknowledges is the transaction's own, which another attempt can replace. */

@@ -393,8 +393,30 @@ class ReceivesTest {
                     throw new IllegalStateException("not today");
                 }));
         stage.reply(expect("LEASE"), leased(2));
+        confirmLease(ok());
         failure(IllegalStateException.class, thrown);
         expect("RELEASE 2");
+    }
+
+    @Test
+    void butRunsAgainIfItsLeaseHadEndedByThen() {
+        var committed = scope.async()
+                .transact(tx -> tx.receiveAsync(channel, Duration.ZERO).thenApply(message -> {
+                    if (message.isPresent()) throw new IllegalStateException("a rival has done it");
+                    return true;
+                }));
+        stage.reply(expect("LEASE"), leased(2));
+        confirmLease(outcome(Outcome.LEASE_ENDED));
+        stage.reply(expect("RELEASE 2"), ok());
+        stage.pass(20);
+        stage.reply(expect("LEASE"), EMPTY);
+        assertTrue(result(committed));
+    }
+
+    private void confirmLease(Writer outcome) {
+        Sent read = stage.one(MessageType.READ);
+        assertEquals(List.of("EXPECT_LEASE"), told(read));
+        stage.reply(read, outcome);
     }
 
     @Test
@@ -414,6 +436,7 @@ class ReceivesTest {
         });
         stage.reply(expect("LEASE"), leased(2));
         returned.complete(true);
+        confirmLease(ok());
         failure(BadArgumentException.class, mistaken);
         expect("RELEASE 2");
     }

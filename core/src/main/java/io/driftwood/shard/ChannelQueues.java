@@ -161,10 +161,15 @@ final class ChannelQueues {
         Bytes.putI64(out.array(), at, ObjectLayout.withType(heap.header(body), typeOfMessageIn(cell)));
     }
 
-    void acknowledge(long ref, long cell, int attempt, int program) {
+    CellLease expectLease(long ref, long cell, int attempt, int program) {
         channel(ref);
         CellLease lease = heldLease(cell, attempt, program);
         if (lease == null || lease.channel() != ref) throw new RequestFailure(Outcome.LEASE_ENDED);
+        return lease;
+    }
+
+    void acknowledge(long ref, long cell, int attempt, int program) {
+        CellLease lease = expectLease(ref, cell, attempt, program);
         if (locks.isLocked(cell)) throw locks.locked(cell);
         if (locks.isPreparing()) locks.add(new ChannelLock(ChannelLock.Kind.ACKNOWLEDGE, ref, cell));
         else unlink(lease);

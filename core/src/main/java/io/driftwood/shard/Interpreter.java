@@ -221,6 +221,7 @@ final class Interpreter {
             case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
             case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
             case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readable(), in));
+            case EXPECT_LEASE -> state.channels.expectLease(operands.target(in), in.i64(), in.i32(), program);
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));

@@ -118,7 +118,7 @@ final class HostileRequests {
             case OPEN_CHANNEL -> this::openChannel;
             case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
             case LEASE -> () -> channel().u16(1 + number(3)).i64(random.nextBoolean() ? 0 : number(3000));
-            case ACKNOWLEDGE, RELEASE -> () -> lease(op == Op.ACKNOWLEDGE);
+            case ACKNOWLEDGE, EXPECT_LEASE, RELEASE -> () -> lease(op != Op.RELEASE);
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));
             case MIGRATE -> () -> userObject().i64(home()).u16(peer());

@@ -113,6 +113,7 @@ final class ShardModel {
             case SEND -> send(target());
             case LEASE -> lease(target(), in.u16(), in.i64());
             case ACKNOWLEDGE -> acknowledge(target(), in.i64(), in.i32());
+            case EXPECT_LEASE -> expectLease(target(), in.i64(), in.i32());
             case RELEASE -> release(in.i64(), in.i32());
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -477,8 +478,12 @@ final class ShardModel {
         return state.channels.lease(target, most, leaseMs == 0 ? Long.MAX_VALUE : state.clockMs + leaseMs, out);
     }
 
+    private LockTable.Lock expectLease(long target, long cell, int attempt) {
+        return state.channels.beginAcknowledgement(channel(target), cell, attempt);
+    }
+
     private Writer acknowledge(long target, long cell, int attempt) {
-        LockTable.Lock lock = state.channels.beginAcknowledgement(channel(target), cell, attempt);
+        LockTable.Lock lock = expectLease(target, cell, attempt);
         requireNoLock(cell);
         return commitOrHold(lock);
     }

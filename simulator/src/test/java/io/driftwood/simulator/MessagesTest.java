@@ -13,6 +13,8 @@ import io.driftwood.client.AsyncScope;
 import io.driftwood.client.ChannelFullException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.LeaseEndedException;
+import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Message;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
@@ -124,6 +126,27 @@ class MessagesTest extends ThreeNodeCase {
         assertEquals(List.of(), drain(jobs));
         world.runFor(2100 * MS);
         assertEquals(List.of("1*"), drain(jobs));
+    }
+
+    @Test
+    void aBodyThatThrowsAtWhatARivalHasDoneForItsMessageIsNotBelieved() {
+        Ref paid = await(scope.allocate(Place.onShard(3), Draft.of().longs(0)));
+        send(jobs, 1);
+        var late = await(scope.lease(jobs, Duration.ofMillis(50), MINUTE)).orElseThrow();
+        var _ = await(scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenRun(() -> tx.setLong(paid, 0, 1))));
+        assertInstanceOf(LeaseEndedException.class, failureOfPaying(paid, late));
+
+        send(jobs, 2);
+        var inTime = await(scope.lease(jobs, MINUTE, MINUTE)).orElseThrow();
+        assertInstanceOf(IllegalStateException.class, failureOfPaying(paid, inTime));
+    }
+
+    private Throwable failureOfPaying(Ref paid, LeasedMessage<?> job) {
+        return await(scope.transact(tx -> tx.readAsync(paid, ReadPath.NONE).thenAccept(view -> {
+                    tx.acknowledge(job);
+                    if (view.getLong(0) == 1) throw new IllegalStateException("paid already");
+                }))
+                .handle((_, failure) -> failure));
     }
 
     @Test

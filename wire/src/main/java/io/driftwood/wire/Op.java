@@ -119,6 +119,8 @@ public enum Op implements Coded {
     ACKNOWLEDGE(50, Access.WRITES),
     /** {@code cell:i64 attempt:i32 ->}. Ends this program's lease, if it has not ended, and the message can be leased again. */
     RELEASE(51, Access.WRITES),
+    /** {@code target cell:i64 attempt:i32 ->}. The request ends in LEASE_ENDED unless this program still has that lease. */
+    EXPECT_LEASE(52, Access.READS),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */
     ISSUE_TICKET(30, Access.WRITES),
     /** {@code ticket:i64 -> ref} */

@@ -39,7 +39,7 @@ public enum Outcome implements Coded {
     UNCONFIRMED(15),
     /** It would write an object that transactions are queueing for (X9). */
     CLAIMED(16),
-    /** The lease that an ACKNOWLEDGE names has ended, so the message has been delivered again or will be (T2). */
+    /** The lease that an ACKNOWLEDGE or an EXPECT_LEASE names has ended, so the message has been delivered again or will be (T2). */
     LEASE_ENDED(17);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);

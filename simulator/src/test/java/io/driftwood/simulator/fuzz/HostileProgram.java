@@ -157,7 +157,7 @@ final class HostileProgram implements Actor {
             case GET_ROOT -> "s";
             case LIST_ROOTS -> "si";
             case LEASE -> "rhn";
-            case ACKNOWLEDGE -> "rri";
+            case ACKNOWLEDGE, EXPECT_LEASE -> "rri";
             case RELEASE -> "ri";
             case ALLOCATE -> "o";
             case RESERVE -> "h";

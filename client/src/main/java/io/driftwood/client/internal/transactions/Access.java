@@ -28,7 +28,7 @@ public sealed interface Access {
 
     /** A channel takes no part in what a transaction reads, queues for, or places its new objects beside. */
     default boolean isOnChannel() {
-        return this instanceof Send || this instanceof Acknowledge;
+        return this instanceof Send || this instanceof Acknowledge || this instanceof ExpectLease;
     }
 
     /** Whether it reads or changes fields. A participant is told to lock such objects, and takes any other lock by itself (X5). */
@@ -201,6 +201,23 @@ public sealed interface Access {
         @Override
         public void addTo(Request request, LongUnaryOperator resolve) {
             begin(request, Op.ACKNOWLEDGE, object).ops.i64(cell).i32(attempt);
+        }
+    }
+
+    /** X8: the lease has not ended, so no rival has had the message. It needs no lock, since one that has ended never holds again. */
+    record ExpectLease(long object, long cell, int attempt) implements Access {
+        public ExpectLease(Acknowledge lease) {
+            this(lease.object(), lease.cell(), lease.attempt());
+        }
+
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.EXPECT_LEASE, object).ops.i64(cell).i32(attempt);
         }
     }
 

@@ -104,7 +104,7 @@ final class CommitPlan implements LongUnaryOperator {
         // A change of a root cannot be prepared, and a prepared send holds up the channel's other senders.
         home = either(roots, firstShard(writes, Access.Send.class::isInstance));
         if (firstWritten == ShardSelector.NONE) home = either(home, firstShard(writes, Access::isOnChannel));
-        home = either(home, mainShard);
+        home = either(either(home, mainShard), firstShard(changes.reads(), Access::isOnChannel));
     }
 
     private int firstShard(List<Access> accesses, Predicate<Access> counts) {
