@@ -48,6 +48,8 @@ The first draft had its own way to start a group, from a configuration with one 
 
 Two bugs were found by trying it. A latecomer that had set its data aside knew only its seeds, and those may all be latecomers too, so the news now comes with the addresses of the new
 directory. And a local cluster would not start again, since its launcher checks each node for the former name.
+An independent check found two more. The preview said that nothing else was lost, though a lost root frees all that it led to, on any shard. And the report at the end came from whichever
+cluster the seeds were of, which is another if both sides of a cut have been salvaged.
 
 ## How it is tested
 

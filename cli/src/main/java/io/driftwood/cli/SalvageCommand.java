@@ -9,7 +9,6 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.salvage.Assessment;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
-import io.driftwood.salvage.Succession;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,8 +106,8 @@ final class SalvageCommand implements Callable<Integer> {
     }
 
     private void run(Salvage salvage, String newName) {
-        Succession successor = salvage.run(newName, accepted);
-        Foundings.await(cluster.options(), System.out);
+        Salvage.Result successor = salvage.run(newName, accepted);
+        Foundings.await(ClusterOptions.options(successor.nodes(), cluster.credentials()), System.out);
         System.out.println("The cluster is now '" + successor.name()
                 + "'. Give that name in each node's settings, and restart every program.");
     }

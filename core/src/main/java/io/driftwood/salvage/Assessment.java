@@ -158,6 +158,15 @@ public record Assessment(
                                         ? " MAY LOSE CONFIRMED WRITES. "
                                         : " LOSES ALL ITS OBJECTS, and any damaged copy that a node has set aside. ")
                                 + doubt));
+        if (losses.containsKey(former.rootShard()))
+            lines.add("Shard " + former.rootShard() + " keeps the NAMED ROOTS. "
+                    + (hasCopy(former.rootShard())
+                            ? "Those that were set in its lost writes are lost."
+                            : "All of them are lost, so THE WHOLE HEAP WILL BE FREED, but for what tickets hold."));
+        if (!losses.isEmpty())
+            lines.add(
+                    "Whatever only lost roots, objects or writes led to is then FREED, ON EVERY SHARD, within seconds. If a node that is left out"
+                            + " may yet come back, stop the rest and copy their data directories first.");
         lines.add((losses.isEmpty() ? "Nothing" : "Nothing else")
                 + " that was confirmed is lost, provided that no node was started on an old copy of its disk.");
         return lines;

@@ -16,10 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param subject the cluster: that of the first seed which has one, or the latest that has taken its place
  */
 record Respondents(Map<String, Standing> answers, Succession subject) {
-    /** @throws SalvageException if none of them is in a cluster */
-    static Respondents of(Map<String, Standing> answers) {
+    /**
+     * @param name that which the operator has asked for. If both sides of a cut have been salvaged, it says which is meant
+     * @throws SalvageException if none of them is in a cluster
+     */
+    static Respondents of(Map<String, Standing> answers, String name) {
         Succession subject = null;
-        for (Standing each : answers.values()) {
+        List<Standing> namedFirst = answers.values().stream()
+                .sorted(Comparator.comparing(each -> !each.succession().name().equals(name)))
+                .toList();
+        for (Standing each : namedFirst) {
             boolean isLater = subject == null || each.succession().replaces(subject.cluster(), subject.name());
             // A node that has joined since a salvage knows nothing of the former clusters.
             boolean knowsMore = subject != null

@@ -32,6 +32,13 @@ public final class Salvage {
         boolean pause();
     }
 
+    /** The new cluster, and the addresses of some of its nodes. The seeds will not do, since they may be of another cluster by now. */
+    public record Result(long cluster, String name, List<String> nodes) {
+        Result(Succession successor, List<String> nodes) {
+            this(successor.cluster(), successor.name(), nodes);
+        }
+    }
+
     private final Nodes nodes;
     private final List<String> seeds;
     private final Set<String> without;
@@ -57,7 +64,7 @@ public final class Salvage {
      * @throws SalvageException if it could not be done
      */
     public @Nullable Assessment preview(String name) {
-        Respondents survey = survey();
+        Respondents survey = survey(name);
         return survey.unfinished() != null || hasName(survey, name) ? null : assess(survey, name);
     }
 
@@ -67,10 +74,11 @@ public final class Salvage {
      * @param accepted the groups that may lose confirmed writes
      * @throws SalvageException if it can go no further
      */
-    public Succession run(String name, Set<Integer> accepted) {
-        Respondents survey = survey();
+    public Result run(String name, Set<Integer> accepted) {
+        Respondents survey = survey(name);
         Succession successor = survey.unfinished();
-        if (successor == null && hasName(survey, name)) return survey.subject();
+        if (successor == null && hasName(survey, name))
+            return new Result(survey.subject(), addresses(survey.members()));
         if (successor == null) {
             refuseUnaccepted(assess(survey, name), accepted, "nothing has been done");
             long ballot = survey.nextBallot(random);
@@ -81,15 +89,14 @@ public final class Salvage {
         }
         progress.accept("An earlier salvage, as '" + successor.name() + "', was interrupted. Finishing it.");
         long id = successor.cluster();
-        switchTo(
+        return switchTo(
                 successor,
                 addresses(survey.answers().values().stream()
                         .filter(each -> each.hasPlanFor(id))
                         .toList()));
-        return successor;
     }
 
-    private Succession planAndSwitch(Respondents frozen, long ballot, String name, Set<Integer> accepted) {
+    private Result planAndSwitch(Respondents frozen, long ballot, String name, Set<Integer> accepted) {
         // Only now are the logs final, so only this assessment counts.
         Assessment assessment = assess(frozen, name);
         refuseUnaccepted(assessment, accepted, "the nodes are frozen, and stay so until it is finished or cancelled");
@@ -111,14 +118,14 @@ public final class Salvage {
                 _ -> save,
                 each -> each.hasPlanFor(successor.cluster()) || each.cluster() == successor.cluster(),
                 ballot);
-        switchTo(successor, parties);
-        return successor;
+        return switchTo(successor, parties);
     }
 
-    private void switchTo(Succession successor, List<String> parties) {
+    private Result switchTo(Succession successor, List<String> parties) {
         progress.accept("Switching " + parties.size() + " nodes to the cluster '" + successor.name() + "'.");
         var order = new SalvageOrder.Switch(successor.cluster());
         await("switched", parties, _ -> order, each -> each.cluster() == successor.cluster(), Long.MAX_VALUE);
+        return new Result(successor, parties);
     }
 
     /**
@@ -127,7 +134,7 @@ public final class Salvage {
      * @throws SalvageException if it is too late for that, or may be
      */
     public int cancel() {
-        Respondents survey = survey();
+        Respondents survey = survey("");
         refuseIfPlanMayBind(survey);
         List<Standing> frozen =
                 survey.members().stream().filter(Standing::isFrozen).toList();
@@ -135,7 +142,7 @@ public final class Salvage {
         // The new ballot comes first, or a salvage that is still running could save its plan on the rest meanwhile.
         Map<String, Standing> answers = new LinkedHashMap<>(survey.answers());
         answers.putAll(freeze(frozen, ballot));
-        refuseIfPlanMayBind(Respondents.of(answers));
+        refuseIfPlanMayBind(Respondents.of(answers, ""));
         var thaw = new SalvageOrder.Thaw(ballot);
         await("thawed", addresses(frozen), _ -> thaw, each -> !each.isFrozen(), ballot);
         return frozen.size();
@@ -158,7 +165,7 @@ public final class Salvage {
     }
 
     /** Asks the seeds, and then every node that their answers speak of. */
-    private Respondents survey() {
+    private Respondents survey(String name) {
         Map<String, Standing> answers = new LinkedHashMap<>();
         Set<String> asked = new HashSet<>();
         List<String> next = seeds;
@@ -169,7 +176,7 @@ public final class Salvage {
                 answers.putIfAbsent(each.address(), each);
             asked.addAll(answers.keySet());
             if (answers.isEmpty()) throw new SalvageException("none of " + seeds + " answers");
-            Respondents survey = Respondents.of(answers);
+            Respondents survey = Respondents.of(answers, name);
             next = survey.addresses().stream()
                     .filter(address -> !asked.contains(address))
                     .toList();

@@ -237,6 +237,8 @@ public final class Simulation {
 
     /** N6, between two nodes. */
     private void cutOneLink() {
+        // After a salvage a group may have only two members for a while, and can't do without the link between those.
+        await("a group stays short of members", cluster::hasThreeMembersEverywhere);
         if (world.violation() != null || !injector.beginLinkCut()) return;
         world.log("ONE LINK IS CUT");
         collectUnderLoad("cycles stop for one cut link");

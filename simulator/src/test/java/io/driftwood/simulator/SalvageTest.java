@@ -15,7 +15,6 @@ import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
-import io.driftwood.salvage.Succession;
 import io.driftwood.simulator.cluster.Machine;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,7 +42,7 @@ class SalvageTest {
             switched.remove(scene.formerId);
             // A power cut may tear a last write, which puts more shards in doubt.
             Set<Integer> losses = scene.command().preview(NAME) == null ? accepted : scene.losses();
-            Succession successor = scene.command().run(NAME, losses);
+            Salvage.Result successor = scene.command().run(NAME, losses);
             assertEquals(Set.of(successor.cluster()), SalvageScene.clusters(scene.left));
             assertTrue(
                     Set.of(successor.cluster()).containsAll(switched),
@@ -133,7 +132,7 @@ class SalvageTest {
     void theOtherPastServesOnlyUntilItHearsOfTheSalvageAndIsThenSetAsideAndRefilled() {
         try (var scene = new SalvageScene()) {
             Set<Integer> accepted = scene.losses();
-            Succession successor = scene.command().run(NAME, accepted);
+            Salvage.Result successor = scene.command().run(NAME, accepted);
             scene.await(scene.writeOnTheFarSide(77));
             scene.assertLostOnly(accepted, scene.left);
             scene.heal();
@@ -190,7 +189,7 @@ class SalvageTest {
     void twoCommandsAtOnceMakeOneCluster(Class<? extends SalvageOrder> step) {
         try (var scene = new SalvageScene()) {
             Set<Integer> accepted = scene.losses();
-            List<Succession> made = new ArrayList<>();
+            List<Salvage.Result> made = new ArrayList<>();
             Runnable rival = () -> made.add(scene.command().run("rival", accepted));
             try {
                 made.add(scene.command(before(step, rival, scene.nodes(Integer.MAX_VALUE)), scene.absent)
@@ -198,7 +197,8 @@ class SalvageTest {
             } catch (SalvageException overtaken) {
                 assertNotEquals(SalvageOrder.Switch.class, step);
             }
-            assertEquals(1, Set.copyOf(made).size());
+            assertEquals(
+                    1, made.stream().map(Salvage.Result::cluster).distinct().count());
             assertEquals(Set.of(made.getFirst().cluster()), SalvageScene.clusters(scene.left));
             scene.assertLostOnly(accepted, scene.left);
         }

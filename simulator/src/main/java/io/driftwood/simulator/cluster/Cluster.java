@@ -232,6 +232,10 @@ public final class Cluster implements AutoCloseable {
         return map.rootShard() != 0 && !map.ancestry().isFounding() && groups().allMatch(this::isRepaired);
     }
 
+    public boolean hasThreeMembersEverywhere() {
+        return groups().allMatch(group -> membersOf(group).size() >= 3) && (salvages() == 0 || isRepaired());
+    }
+
     /** Whether the coordinator counts on no node that is gone for good. */
     public boolean knowsWhoIsGone() {
         ClusterStatus status = status();
