@@ -30,9 +30,12 @@ final class Surroundings {
     }
 
     private static boolean isInMemory(Path directory) {
+        // A new node has yet to make its directory.
+        Path existing = directory.toAbsolutePath();
+        while (!Files.exists(existing)) existing = existing.resolve("..").normalize();
         try {
             return Set.of("tmpfs", "ramfs", "devtmpfs")
-                    .contains(Files.getFileStore(directory).type());
+                    .contains(Files.getFileStore(existing).type());
         } catch (IOException unknown) {
             return false; // As in a chroot, which has no table of mounts.
         }
