@@ -61,6 +61,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Forced maps](forced-maps.md) | Begin on a survivor's disk, delete nothing that the map may lack, and hold cycles meanwhile | Forcing the directory had nodes delete intact shards |
 | [Founding](founding.md) | Restore, salvage and conversion make a new cluster on given copies, in logged phases. A loss begins a new era of references | Two bugs could only be made unlikely while a loss happened in a running cluster |
 | [Salvage](salvage.md) | Go on in place only on a proof that nothing is lost. To accept a loss makes a new cluster | Forced recovery touched 111 files, and bred 45 bugs |
+| [Founding, checked](founding-checked.md) | An independent check of salvage, founding and conversion, and of the tests that they replaced | The last redesign passed all its own checks, and had 85 bugs |
 | [Status](status.md) | Say only what was reported, or who has not heard from whom | One cut link had it advise `recover` for a serving shard |
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |
 | [A node in a container](containers.md) | By default, objects get what is left when all else is at its limit | With three quarters of 1 GiB, a full node took 1,132 MiB; now 876 at worst |

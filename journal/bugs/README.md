@@ -238,6 +238,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [bench-farewell](bench-farewell.md) | a planner of the benchmark could fail as it left | fixed |
 | [busy-loop-window](busy-loop-window.md) | a program took its own long turns for a slow disk | fixed |
 | [churn-past-the-limit](churn-past-the-limit.md) | torture built more indexes on one map than a map may have | fixed |
+| [lost-alternative](lost-alternative.md) | after a loss, a record inside another could be read by the fields of another version | fixed |
 | [limit-lifted-early](limit-lifted-early.md) | a node that returned with less memory could load more than fitted | fixed |
 | [missing-head-record](missing-head-record.md) | `restore --allow-killed` took a log that was cut short, if its records were gone too | fixed |
 | [no-room-in-an-outage](no-room-in-an-outage.md) | a shard with a leader refused every new object while other shards were down | fixed |

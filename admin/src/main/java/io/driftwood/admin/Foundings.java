@@ -89,7 +89,7 @@ public final class Foundings {
             out.println("The list of shards may have been out of date. Any shard that it lacked is lost.");
         if (ancestry.typesEra() == ancestry.era())
             out.println("One of these keeps the named roots and the declared types. Whatever only a lost root led to is"
-                    + " garbage. A program that adds a field to a type must call Schema.declareAfterRecovery(heap, "
+                    + " garbage. A program that adds to an older type must call Schema.declareAfterRecovery(heap, "
                     + ancestry.typesEra() + ", ...) once.");
         out.println("Any transaction that a lost write was part of may have taken effect on its other shards alone.");
     }

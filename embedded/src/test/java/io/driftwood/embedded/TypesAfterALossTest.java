@@ -50,6 +50,65 @@ class TypesAfterALossTest {
     @HeapName("Parcel")
     record WholeParcel(long id, long kilos, long cents) {}
 
+    @HeapName("Mode")
+    enum Mode {
+        SEA
+    }
+
+    @HeapName("Mode")
+    enum ModeWithRail {
+        SEA,
+        RAIL
+    }
+
+    @HeapName("Mode")
+    enum ModeWithAir {
+        SEA,
+        AIR
+    }
+
+    @HeapName("Leg")
+    record Leg(Mode mode) {}
+
+    @HeapName("Leg")
+    record LegWithRail(ModeWithRail mode) {}
+
+    @HeapName("Leg")
+    record LegWithAir(ModeWithAir mode) {}
+
+    @HeapName("Charge")
+    sealed interface Charge {
+        @HeapName("Free")
+        record Free() implements Charge {}
+    }
+
+    @HeapName("Charge")
+    sealed interface ChargeByWeight {
+        @HeapName("Free")
+        record Free() implements ChargeByWeight {}
+
+        @HeapName("Fee")
+        record Fee(long kilos) implements ChargeByWeight {}
+    }
+
+    @HeapName("Charge")
+    sealed interface ChargeInCents {
+        @HeapName("Free")
+        record Free() implements ChargeInCents {}
+
+        @HeapName("Fee")
+        record Fee(long cents) implements ChargeInCents {}
+    }
+
+    @HeapName("Bill")
+    record Bill(Charge charge) {}
+
+    @HeapName("Bill")
+    record BillByWeight(ChargeByWeight charge) {}
+
+    @HeapName("Bill")
+    record BillInCents(ChargeInCents charge) {}
+
     private static final Duration LIFE = Duration.ofMinutes(10);
 
     private final LossyCluster cluster = new LossyCluster();
@@ -149,6 +208,32 @@ class TypesAfterALossTest {
             return plums;
         });
         assertEquals(new Plums(2), scope.get(made));
+    }
+
+    @Test
+    void norIsAConstant() {
+        Schema.declare(cluster.connect(), Leg.class);
+        cluster.lose(cluster.rootShard, () -> declareAndMake(new LegWithRail(ModeWithRail.RAIL)));
+
+        TypedScope scope = Schema.declare(cluster.connect(), LegWithAir.class).scope();
+        Ref leg = scope.raw().redeem(tickets.getFirst());
+        assertThrows(WrongTypeException.class, () -> scope.get(Handle.of(LegWithAir.class, leg)));
+    }
+
+    /** It is stored inside an object whose own declaration is whole, and has no type number to skip. */
+    @Test
+    void norIsARecordOfASealedInterface() {
+        var bill = new BillByWeight(new ChargeByWeight.Fee(24));
+        Schema.declare(cluster.connect(), Bill.class);
+        cluster.lose(cluster.rootShard, () -> declareAndMake(bill));
+
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Bill.class);
+        assertThrows(DeclarationException.class, () -> Schema.declare(later, BillInCents.class));
+        TypedScope scope =
+                Schema.declareAfterRecovery(later, 1, BillByWeight.class).scope();
+        assertEquals(bill, scope.get(Handle.of(BillByWeight.class, scope.raw().redeem(tickets.getFirst()))));
+        assertThrows(DeclarationException.class, () -> Schema.declare(later, BillInCents.class));
     }
 
     @Test

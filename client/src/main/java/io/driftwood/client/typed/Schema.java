@@ -53,8 +53,8 @@ public final class Schema {
     }
 
     /**
-     * The same, with your word that these records have every field that any program has added to any record. A salvage that may have
-     * lost declarations makes {@link #declare} refuse to add fields until some program has called this.
+     * The same, with your word that these records have every field that any program has added to any record, and these sealed
+     * interfaces every record. A salvage that may have lost declarations makes {@link #declare} refuse to add either until some program has called this.
      *
      * @param recoveries the number that the refusal gives. With any other this is only {@code declare}, so it does not vouch for a later loss
      */

@@ -1,7 +1,9 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.typed.TypeRegistry.Entry;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -76,8 +78,12 @@ final class TypeLines {
     static DeclarationException notVouchedFor(Entry entry, int recoveries) {
         return new DeclarationException(entry.name() + " gains a field, but a salvage may have lost one that"
                 + " objects already have in its place. The heap has " + entry.name() + "("
-                + String.join(", ", entry.fields()) + "). Once, call Schema.declareAfterRecovery(heap, " + recoveries
-                + ", ...) with the latest version of every record that had gained fields");
+                + String.join(", ", entry.fields()) + "). " + advice(recoveries));
+    }
+
+    private static String advice(int recoveries) {
+        return "Once, call Schema.declareAfterRecovery(heap, " + recoveries + ", ...) with the latest version of every"
+                + " record that had gained fields, and of every sealed interface that had gained records";
     }
 
     /**
@@ -97,6 +103,23 @@ final class TypeLines {
                                     + " interface, keep it as one of that interface's records, marked @HeapName(\""
                                     + name + "\")");
         }
+    }
+
+    /**
+     * A record of a sealed interface may be stored inside an object whose own line is whole, under its name and with no number to
+     * skip. If its line was lost, a new one could list other fields, and those objects would be read by them.
+     *
+     * @param name the interface's, which a record may have had before it
+     */
+    void checkMayGainRecords(String name, List<String> records) {
+        if (wasVouchedFor || isVouching) return;
+        Set<String> older = new HashSet<>();
+        for (int line : linesOf(entries, name)) if (line < firstWhole) older.add(name);
+        for (int line : linesOf(entries, Entry.ENUM + name))
+            if (line < firstWhole) older.addAll(entries.get(line).fields());
+        if (older.isEmpty() || older.containsAll(records)) return;
+        throw new DeclarationException(name + " gains a record, but a salvage may have lost the declaration of one"
+                + " that objects already hold. " + advice(recoveries));
     }
 
     /** Constants are stored by name, so only the last line gains any. An earlier one may show that a version is older than that. */

@@ -205,8 +205,11 @@ final class TypeRegistry {
         return change(heap, entries -> {
             TypeLines lines = new TypeLines(entries, era, recoveries == era ? era : 0);
             for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
-            for (Class<?> type : enums)
-                lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), ValueTypes.alternativesOf(type));
+            for (Class<?> type : enums) {
+                List<String> alternatives = ValueTypes.alternativesOf(type);
+                if (!type.isEnum()) lines.checkMayGainRecords(RecordShape.nameOf(type), alternatives);
+                lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), alternatives);
+            }
             lines.checkNewNames();
         });
     }

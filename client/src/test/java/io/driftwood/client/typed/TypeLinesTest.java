@@ -48,6 +48,18 @@ class TypeLinesTest {
         recoveries++;
     }
 
+    /** The interface's own line may be what was lost. */
+    @Test
+    void aRecordFromBeforeALossBecomesOneOfSeveralOnlyOnceThatIsVouchedFor() {
+        List<Entry> entries = TypeRegistry.skipLostLines(List.of(new Entry("Fee", false, 0, List.of())), 1);
+        List<String> records = List.of("Fee", "Toll");
+
+        assertThrows(
+                DeclarationException.class, () -> new TypeLines(entries, 1, 0).checkMayGainRecords("Fee", records));
+        new TypeLines(entries, 1, 0).checkMayGainRecords("Charge", records);
+        new TypeLines(entries, 1, 1).checkMayGainRecords("Fee", records);
+    }
+
     @Test
     void noTwoVersionsGiveOneFieldOfAnObjectTwoNames() {
         for (int seed = 0; seed < 2000; seed++) {
