@@ -10,7 +10,7 @@ import java.util.concurrent.CancellationException;
  */
 final class Jobs {
     static final int QUEUES = 4, PAGES = 1024, CAPACITY = 4000;
-    private static final int MIXED = 0, BULK = 2, MOST_IN_A_SEND = 50, WAIT_MS = 200;
+    private static final int MIXED = 0, BULK = 2, MOST_IN_A_SEND = 50, WAIT_MS = 200, HOT_PAGES = 16;
 
     /** One delivery. It has a line of its own in the record, which is written again just before its holder lets go of it. */
     private static final class Given {
@@ -80,7 +80,7 @@ final class Jobs {
                 tx.send(world.queues.get(queue), Draft.of().longs(job).refs(tx.create(world.somewhere(), Plans.part(job))));
                 puts.add(List.of(queue, job));
             }
-            sign(world, tx, c);
+            sign(world, tx, c, queue);
             return c.with("puts", puts).sending();
         }));
     }
@@ -124,12 +124,13 @@ final class Jobs {
             tx.send(world.queues.get(given.queue + 1), message.asDraft());
             puts.add(List.of(given.queue + 1, given.job));
         });
-        sign(world, tx, c);
+        sign(world, tx, c, jobs.keySet().iterator().next().queue);
         c.with("puts", puts).with("acks", jobs.keySet().stream().map(Given::name).toList());
     }
 
-    private static void sign(World world, Transaction tx, Call c) {
-        int page = Program.dice(PAGES);
+    /** The few transactions of the first queues share a few pages, so that some abort when they have been prepared. */
+    private static void sign(World world, Transaction tx, Call c, int queue) {
+        int page = Program.dice(queue < BULK ? HOT_PAGES : PAGES);
         c.reads("page" + page, tx.read(world.pages.get(page)).getLong(0)).writes("page" + page);
         tx.setLong(world.pages.get(page), 0, c.id);
     }
