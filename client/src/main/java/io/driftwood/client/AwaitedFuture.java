@@ -7,21 +7,32 @@ import java.util.concurrent.TimeoutException;
 
 /** A future that knows whether its caller has taken its value, or has chained something to it that will. */
 final class AwaitedFuture<T> extends CompletableFuture<T> {
-    private volatile boolean isAwaited;
+    private volatile boolean isTaken;
+    private volatile boolean isChained;
 
     /** The task runs however the future ends, and does not count as waiting for it. */
     AwaitedFuture(Runnable onEnd) {
         var unused = whenComplete((value, failure) -> onEnd.run());
-        isAwaited = false;
+        isChained = false;
     }
 
     boolean isAwaited() {
-        return isAwaited;
+        return isTaken || isChained;
     }
 
     private T taken(T value) {
-        isAwaited = true;
+        isTaken = true;
         return value;
+    }
+
+    /**
+     * A stage that waits for either of two futures drops the value of one. So a caller that cancels this, though too late, may
+     * never have had its value, whatever it has chained so far.
+     */
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+        isChained = false;
+        return super.cancel(mayInterruptIfRunning);
     }
 
     @Override
@@ -47,14 +58,14 @@ final class AwaitedFuture<T> extends CompletableFuture<T> {
     /** Every stage that is chained to it is made by this. */
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        isAwaited = true;
+        isChained = true;
         return new CompletableFuture<>();
     }
 
     /** A stage that is composed or combined with it asks for this. */
     @Override
     public CompletableFuture<T> toCompletableFuture() {
-        isAwaited = true;
+        isChained = true;
         return this;
     }
 }

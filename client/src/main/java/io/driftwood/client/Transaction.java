@@ -375,7 +375,10 @@ public final class Transaction {
         return ReceiveCall.awaitKeepingInterrupt(engine, () -> receiveAsync(channel, timeout));
     }
 
-    /** Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. */
+    /**
+     * Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. A
+     * cancel that returns false has come too late, and the body must then {@code join} the future and deal with its message.
+     */
     public synchronized CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
         return receivedFrom(channel).receive(channel, Options.nanos(timeout));
     }

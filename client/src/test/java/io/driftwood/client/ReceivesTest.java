@@ -442,6 +442,22 @@ class ReceivesTest {
     }
 
     @Test
+    void soIsOneThatTakesEitherOfTwoMessagesAndCancelsTooLate() {
+        var returned = new CompletableFuture<Boolean>();
+        var mistaken = scope.async().transact(tx -> {
+            var first = tx.receiveAsync(channel, MINUTE);
+            var second = tx.receiveAsync(channel, MINUTE);
+            return first.applyToEither(second, message -> message)
+                    .thenCombine(returned, (message, now) -> List.of(first.cancel(false), second.cancel(false)));
+        });
+        stage.reply(expect("LEASE", "LEASE"), leased(2), leased(3));
+        returned.complete(true);
+        stage.reply(stage.one(MessageType.READ), ok());
+        failure(BadArgumentException.class, mistaken);
+        expect("RELEASE 2", "RELEASE 3");
+    }
+
+    @Test
     void oneThatCancelsItsOtherReceiveAcknowledgesOnlyWhatItTook() {
         var committed = scope.async().transact(tx -> {
             var first = tx.receiveAsync(channel, MINUTE);
