@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
@@ -20,6 +22,8 @@ import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,8 @@ import org.junit.jupiter.api.Test;
 /** An older program's write keeps what a newer one has stored, or is refused. */
 @WithDriftwood
 class OlderWritersTest {
+    private static final Duration WAIT = Duration.ofSeconds(30);
+
     record Permit(String number) {}
 
     /** The program as it was. */
@@ -76,6 +82,15 @@ class OlderWritersTest {
             static final Field<Job, Optional<Old.State>> STATE = Field.of(Job::state);
         }
 
+        @HeapName("Label")
+        record Label(byte[] code, @Nullable Handle<Permit> by) {}
+
+        @HeapName("Parcel")
+        record Parcel(Old.Label label, List<Old.Label> earlier) {
+            static final Field<Parcel, Old.Label> LABEL = Field.of(Parcel::label);
+            static final Field<Parcel, List<Old.Label>> EARLIER = Field.of(Parcel::earlier);
+        }
+
         @Immutable
         @HeapName("Crate")
         record Crate(String owner) {
@@ -104,7 +119,7 @@ class OlderWritersTest {
         sealed interface State {}
 
         @HeapName("Booked")
-        record Booked(long day, String agent) implements New.State {}
+        record Booked(long day, @Nullable String agent) implements New.State {}
 
         @HeapName("Sailed")
         record Sailed(long day) implements New.State {}
@@ -114,6 +129,15 @@ class OlderWritersTest {
 
         @HeapName("Job")
         record Job(Optional<New.State> state) {}
+
+        @HeapName("Label")
+        record Label(
+                byte[] code,
+                @Nullable Handle<Permit> by,
+                @Nullable String note) {}
+
+        @HeapName("Parcel")
+        record Parcel(New.Label label, List<New.Label> earlier) {}
 
         @Immutable
         @HeapName("Crate")
@@ -132,8 +156,8 @@ class OlderWritersTest {
     private final New.Stop oslo;
 
     OlderWritersTest(Driftwood heap) {
-        older = Schema.declare(heap, Old.Cargo.class, Old.Trip.class, Old.Job.class, Old.Crate.class);
-        newer = Schema.declare(heap, New.Cargo.class, New.Trip.class, New.Job.class, New.Crate.class);
+        older = Schema.declare(heap, Old.Cargo.class, Old.Trip.class, Old.Job.class, Old.Crate.class, Old.Parcel.class);
+        newer = Schema.declare(heap, New.Cargo.class, New.Trip.class, New.Job.class, New.Crate.class, New.Parcel.class);
         old = older.scope();
         now = newer.scope();
         permit = now.allocate(Permit.class, new Permit("P-1"));
@@ -284,6 +308,74 @@ class OlderWritersTest {
             tx.set(trip.as(Old.Trip.class), Old.Trip.STOPS, List.of(new Old.Stop("Oslo"), new Old.Stop("Kiel")));
         });
         assertEquals(List.of(oslo, new New.Stop("Kiel", null)), now.get(trip).stops());
+    }
+
+    @Test
+    void oneOfTwoEqualElementsCanBeRemovedButNotChangedBlind() {
+        List<New.Stop> twins = List.of(hull, hull);
+        Handle<New.Trip> trip = now.allocate(New.Trip.class, new New.Trip(hull, twins, Map.of(), Set.of(), 0, 1));
+        Handle<Old.Trip> same = trip.as(Old.Trip.class);
+        assertThrows(
+                WrongTypeException.class,
+                () -> old.set(same, Old.Trip.STOPS, List.of(new Old.Stop("Hull"), new Old.Stop("Kiel"))));
+        assertEquals(twins, now.get(trip).stops());
+        old.set(same, Old.Trip.STOPS, List.of(new Old.Stop("Hull")));
+        assertEquals(List.of(hull), now.get(trip).stops());
+    }
+
+    /** A string that is missing reads as empty, so a null one has to be kept. */
+    @Test
+    void anAddedStringThatIsNullStaysNullAndRefusesNothing() {
+        New.Label label = new New.Label(new byte[] {1}, null, null);
+        try (var map = HeapMap.create(newer, String.class, New.Parcel.class);
+                var oldMap = HeapMap.open(older, map.ref(), String.class, Old.Parcel.class)) {
+            map.put(now, "k", new New.Parcel(label, List.of(label)));
+            oldMap.update(old, "k", was -> was);
+            Old.Label other = new Old.Label(new byte[] {2}, null);
+            oldMap.set(old, "k", Old.Parcel.LABEL, other);
+            New.Parcel kept = requireNonNull(map.get(now, "k"));
+            assertNull(kept.label().note());
+            assertNull(kept.earlier().get(0).note());
+
+            oldMap.set(old, "k", Old.Parcel.EARLIER, List.of(other));
+            assertEquals(2, requireNonNull(map.get(now, "k")).earlier().get(0).code()[0]);
+        }
+        Handle<New.Job> job = now.allocate(New.Job.class, new New.Job(Optional.of(new New.Booked(1, null))));
+        old.set(job.as(Old.Job.class), Old.Job.STATE, Optional.of(new Old.Sailed(2)));
+        assertEquals(Optional.of(new New.Sailed(2)), now.get(job).state());
+    }
+
+    @Test
+    void aFieldIsSetToWhatItsValueWasAtTheCall() {
+        Handle<New.Parcel> parcel =
+                now.allocate(New.Parcel.class, new New.Parcel(new New.Label(new byte[0], null, "fragile"), List.of()));
+        old.update(tx -> {
+            byte[] buffer = {1};
+            tx.set(parcel.as(Old.Parcel.class), Old.Parcel.LABEL, new Old.Label(buffer, null));
+            buffer[0] = 2;
+        });
+        assertEquals(1, now.get(parcel).label().code()[0]);
+        assertEquals("fragile", now.get(parcel).label().note());
+    }
+
+    @Test
+    @KnownBug("older-copy")
+    void aMessageThatIsPassedOnKeepsItsAddedFields() throws InterruptedException {
+        Ref in = now.raw().openChannel(Place.anywhere(), 1);
+        Ref out = now.raw().openChannel(Place.anywhere(), 1);
+        now.send(in, cargo(5));
+        old.update(tx -> tx.send(out, tx.receive(in, Old.Cargo.class, WAIT).orElseThrow()));
+        assertEquals(Optional.of(cargo(5)), now.receive(out, New.Cargo.class, WAIT));
+    }
+
+    @Test
+    void itDoesIfItIsPassedOnAsADraft() throws InterruptedException {
+        Ref in = now.raw().openChannel(Place.anywhere(), 1);
+        Ref out = now.raw().openChannel(Place.anywhere(), 1);
+        now.send(in, cargo(5));
+        old.update(tx ->
+                tx.raw().send(out, tx.raw().receive(in, WAIT).orElseThrow().asDraft()));
+        assertEquals(Optional.of(cargo(5)), now.receive(out, New.Cargo.class, WAIT));
     }
 
     @Test

@@ -133,12 +133,12 @@ final class RecordLayout {
     }
 
     /** Whether an object of this type has anything that its record would not show. An empty field is the same as none. */
-    boolean hasMoreIn(View object) {
+    boolean hasMoreIn(View object, Structure.Nulls nulls) {
         for (int field = refCount; field < object.refCount(); field++) if (!object.isNull(field)) return true;
         for (int field = longCount; field < object.longCount(); field++) if (object.getLong(field) != 0) return true;
         for (int field = bytesCount; field < object.bytesCount(); field++)
             if (object.getBuffer(field).hasRemaining()) return true;
-        for (Slot slot : mergedSlots) if (slot.hasMoreIn(object)) return true;
+        for (Slot slot : mergedSlots) if (slot.hasMoreIn(object, nulls)) return true;
         return false;
     }
 

@@ -60,7 +60,13 @@ final class Rewrites implements Deferred {
         slot.storePlain(written, new Writes(tx, object));
         waiting.computeIfAbsent(new Target(tx.keep(object), slot), target -> new Waiting(stored, new ArrayList<>()))
                 .written
-                .add(written);
+                .add(copyOf(written));
+    }
+
+    /** The body may go on to change an array that it has written. */
+    private static @Nullable Object copyOf(@Nullable Object plain) {
+        List<Ref> refs = new ArrayList<>();
+        return PlainValues.decode(PlainValues.encode(plain, refs), refs::get);
     }
 
     private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {
@@ -72,7 +78,7 @@ final class Rewrites implements Deferred {
 
     /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
     private CompletableFuture<@Nullable Object> storedIn(View object, Slot slot) {
-        if (!slot.hasMoreIn(object)) return completedFuture(null);
+        if (!slot.hasMoreIn(object, Structure.Nulls.COUNT)) return completedFuture(null);
         Ref list = slot.listIn(object);
         if (list == null) return completedFuture(slot.plainIn(object, index -> index));
         return tx.readAsync(list, Lists.ALONE)
@@ -110,7 +116,8 @@ final class Rewrites implements Deferred {
         RecordLayout layout = RecordLayout.of(value.getClass());
         RecordLayout oldLayout = layouts.apply(old);
         boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
-        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old))) return null;
+        Structure.Nulls nulls = oldLayout == layout ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
+        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old, nulls))) return null;
         if (oldLayout != layout)
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");

@@ -83,9 +83,9 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
 
     // The rest of this group is only for a slot that is merged, and so holds a float or plain values.
 
-    boolean hasMoreIn(View view) {
+    boolean hasMoreIn(View view, Structure.Nulls nulls) {
         try {
-            return member.type().structure().hasMore(plainIn(view, index -> index));
+            return member.type().structure().hasMore(plainIn(view, index -> index), nulls);
         } catch (RuntimeException e) {
             throw member.cannotRead(e);
         }

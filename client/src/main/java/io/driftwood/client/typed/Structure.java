@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,14 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 sealed interface Structure {
+    /** Whether an added component counts if it is null. It is worth keeping, since a string that is missing reads as empty, but not worth a refusal. */
+    enum Nulls {
+        COUNT,
+        IGNORE
+    }
+
     /** Whether it has anything that reading it and storing the result would lose. */
-    boolean hasMore(@Nullable Object stored);
+    boolean hasMore(@Nullable Object stored, Nulls nulls);
 
     /** What this program would store for what it reads. */
     Object asKnown(Object stored);
@@ -37,7 +42,9 @@ sealed interface Structure {
 
     /** @throws WrongTypeException if something would be lost */
     default @Nullable Object merge(@Nullable Object stored, @Nullable Object written) {
-        return stored == null || written == null || !hasMore(stored) ? written : mergeWithMore(stored, written);
+        return stored == null || written == null || !hasMore(stored, Nulls.COUNT)
+                ? written
+                : mergeWithMore(stored, written);
     }
 
     private @Nullable Object asKnownOrNull(@Nullable Object stored) {
@@ -62,7 +69,7 @@ sealed interface Structure {
         VALUE;
 
         @Override
-        public boolean hasMore(@Nullable Object stored) {
+        public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             return false;
         }
 
@@ -79,7 +86,7 @@ sealed interface Structure {
 
     record Rounded(UnaryOperator<Object> round) implements Structure {
         @Override
-        public boolean hasMore(@Nullable Object stored) {
+        public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             return stored != null && !asKnown(stored).equals(stored);
         }
 
@@ -97,15 +104,15 @@ sealed interface Structure {
     /** A nested record. Its shape is looked up only when it is used, since a record may hold others of its own type. */
     record Components(Class<?> type) implements Structure {
         @Override
-        public boolean hasMore(@Nullable Object stored) {
+        public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             if (stored == null) return false;
             RecordShape shape = RecordShape.of(type);
             List<?> components = (List<?>) stored;
             for (RecordShape.Member member : shape.members) {
                 int at = member.position();
-                if (at < components.size() && member.type().structure().hasMore(components.get(at))) return true;
+                if (at < components.size() && member.type().structure().hasMore(components.get(at), nulls)) return true;
             }
-            return unknownIn(components).stream().anyMatch(Objects::nonNull);
+            return unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
         }
 
         private List<?> unknownIn(List<?> components) {
@@ -149,10 +156,10 @@ sealed interface Structure {
         }
 
         @Override
-        public boolean hasMore(@Nullable Object stored) {
+        public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             if (!(stored instanceof List<?> pair)) return false;
             Components components = componentsOf(pair);
-            return components == null || components.hasMore(pair.get(1));
+            return components == null || components.hasMore(pair.get(1), nulls);
         }
 
         @Override
@@ -167,9 +174,10 @@ sealed interface Structure {
             List<?> old = (List<?>) stored;
             List<?> next = (List<?>) written;
             Components components = componentsOf(old);
-            if (components == null || !old.get(0).equals(next.get(0)))
-                throw wouldLose("it holds a " + old.get(0) + " with more than this program knows of");
-            return List.of(next.get(0), components.mergeWithMore(old.get(1), next.get(1)));
+            if (components != null && old.get(0).equals(next.get(0)))
+                return List.of(next.get(0), components.mergeWithMore(old.get(1), next.get(1)));
+            if (!hasMore(stored, Nulls.IGNORE)) return written;
+            throw wouldLose("it holds a " + old.get(0) + " with more than this program knows of");
         }
     }
 
@@ -188,9 +196,9 @@ sealed interface Structure {
         }
 
         @Override
-        public boolean hasMore(@Nullable Object stored) {
+        public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             if (!(stored instanceof List<?> all)) return false;
-            for (int i = 0; i < all.size(); i++) if (at(i).hasMore(all.get(i))) return true;
+            for (int i = 0; i < all.size(); i++) if (at(i).hasMore(all.get(i), nulls)) return true;
             return false;
         }
 
@@ -227,16 +235,17 @@ sealed interface Structure {
 
         private void checkWhatGoes(List<?> old, Lookalikes same, boolean hasNew) {
             if (same.kept == same.entries.size()) return;
-            if (same.kept == 0) {
-                if (hasNew && same.entries.stream().anyMatch(entry -> hasMoreAt(old, entry)))
-                    throw wouldLose("an element that was changed or replaced has more than this program knows of");
-                return;
-            }
+            if (hasNew && same.entries.stream().anyMatch(entry -> hasMoreAt(old, entry)))
+                throw wouldLose("an element that was changed or replaced has more than this program knows of");
+            if (same.kept == 0) return;
             long kinds = same.entries.stream()
                     .map(entry -> Likeness.of(old.subList(entry, entry + width())))
                     .distinct()
                     .count();
-            if (kinds > 1) throw wouldLose("some of its elements differ only in what this program does not know of");
+            boolean hasMore =
+                    same.entries.stream().anyMatch(entry -> hasMore(old.subList(entry, entry + width()), Nulls.IGNORE));
+            if (kinds > 1 && (hasMore || values != null))
+                throw wouldLose("some of its elements differ only in what this program does not know of");
         }
 
         /** The stored entries whose keys look the same to the writer, and how many of them it has written again. */
@@ -248,7 +257,8 @@ sealed interface Structure {
         /** A number that is replaced as a whole loses nothing, since the writer has given another. */
         private boolean hasMoreAt(List<?> stored, int entry) {
             for (int part = 0; part < width(); part++)
-                if (!(at(part) instanceof Rounded) && at(part).hasMore(stored.get(entry + part))) return true;
+                if (!(at(part) instanceof Rounded) && at(part).hasMore(stored.get(entry + part), Nulls.IGNORE))
+                    return true;
             return false;
         }
     }
