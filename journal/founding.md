@@ -20,10 +20,10 @@ stop, and never meets the other.
 | Replay the chosen copy offline, and write a checkpoint for each member | It needs one machine that can reach every directory, or a new way to ship files, and a second replay that the simulator would have to run too. Not built |
 | Make the source the only voter, and let it add the others | Writes would be committed on one disk for a while, and nothing else in replication has ever had one voter. Not built |
 | Use the forced recovery | It was being deleted, and needs the incarnations of running processes |
-| Keep the other copies where they are a prefix of the chosen one | It would spare a restore two copies of the data over the network. But only a comparison of pasts can tell a prefix, which is the machinery that was going. Not built; it is the thing to try if restores prove slow |
-| **End the source's log with a configuration of the planned members, and mark the others' empty logs as never having counted** | **Chosen.** Replication gained three short methods and no rule. A converter or an online backup need only write one checkpoint on one node |
+| End the source's log with a configuration of the planned members, and empty the others, marking them as never having counted | Built first, and [wrong for a salvage](bugs/founded-on-one-disk.md): each shard was on one usable disk until it had been copied. A conversion still does it, since its old files stay and its logs are made up |
+| **The same, but keep each other copy that is of the source's past** | **Chosen.** An equal log gets the same last entry. A shorter one gets the mark, and the leader extends it as any follower's. Replication gained five short methods and no rule. A converter or an online backup need only write one checkpoint on one node |
 
-The cost is that each shard is copied twice at the first start, and that a founding needs every node that the plan counts on.
+The cost is that a founding needs every node that the plan counts on.
 
 The directory always starts empty. It holds nothing that can't be made again, once it has passed over the program ids and cycle numbers that the
 shards have seen. To reset those in the shards was the first idea. But a lease's holder and a late mark both carry such numbers, so they must not be used again.
@@ -65,6 +65,8 @@ In return, a type that is declared after a loss no longer costs a read before ea
 
 ## What went wrong
 
+- To keep the other copies was first weighed as a gain in speed only, and put off. Setting them aside seemed safe, since their files stayed. But nothing could use those files.
+  The simulator already lost sources in a founding, and its oracle excused the loss, because it took the disks as they then were for the truth.
 - The first plan kept an absent node in the placement, as a third member that might come. But a recovery that finds an empty member waits for every node of the placement. The test of `restore --without`
   started that node, so it passed. This was found by reading, while writing the simulator's scene, which now leaves half of the absent nodes down for good.
 - A program could have joined with the map from before the founding ended, which has no reserved type numbers yet. It now waits for the later one.

@@ -277,6 +277,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [excused-past](excused-past.md) | a loss in the directory excused a program of a past that snapshots had undone | fixed |
 | [forgotten-recoveries](forgotten-recoveries.md) | three full restarts hid that a cluster had gone back to snapshots | fixed |
 | [forgotten-pages](forgotten-pages.md) | after a rejoin, a list's `readAsync` on the client's loop threw for ever | fixed |
+| [founded-on-one-disk](founded-on-one-disk.md) | one failure just after a salvage lost whole shards | fixed |
 | [founded-twice](founded-twice.md) | a shard that was founded after the snapshots, in both pasts, served a program of the undone one | fixed |
 | [false-overload](false-overload.md) | a cluster that had only become slow was taken for a full one | fixed |
 | [half-set-all](half-set-all.md) | a transaction committed half of a `setAll` that had failed | fixed |

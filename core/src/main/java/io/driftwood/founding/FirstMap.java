@@ -60,6 +60,13 @@ final class FirstMap {
         List<Integer> nodes = new ArrayList<>();
         ShardCopy best = copies.isEmpty() ? null : ShardCopy.best(copies);
         if (best != null) nodes.add(best.node());
+        // Whatever was confirmed, and is still on two disks, is in the next best copy too. In a move, that may be
+        // outside the placement.
+        copies.stream()
+                .filter(copy -> !nodes.contains(copy.node()))
+                .max(Comparator.comparing(ShardCopy::end, LogPosition.ORDER)
+                        .thenComparing(copy -> placed.contains(copy.node())))
+                .ifPresent(copy -> nodes.add(copy.node()));
         // An absent node is given no member, since a recovery waits for every node of the placement (R4).
         for (int node : placed) if (present.containsKey(node) && !nodes.contains(node)) nodes.add(node);
         while (nodes.size() < MIN_FOUNDERS) nodes.add(another(nodes));

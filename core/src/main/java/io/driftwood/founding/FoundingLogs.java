@@ -24,8 +24,8 @@ public final class FoundingLogs {
     private final int node;
 
     /**
-     * The planned voters have no processes yet, so this incarnation stands for all of them. A node marks its empty log with it,
-     * which tells the recovery that the log is empty by design, and not because a disk was lost (R4).
+     * The planned voters have no processes yet, so this incarnation stands for all of them. A node marks a shorter log with it,
+     * which tells the recovery that the log is short by design, and not because a disk was lost (R4).
      */
     private final long incarnation;
 
@@ -60,18 +60,30 @@ public final class FoundingLogs {
                 .toList();
         var log = new RaftLog(group, storage, new EntryCache(1));
         ShardCopy source = plan.sourceOf(group);
-        boolean isFounder = voters.contains(new Identity(node, incarnation));
-        if (source == null || source.node() != node) {
-            giveUp(group, log, isFounder ? List.of(incarnation) : List.of());
+        if (source == null || !voters.contains(new Identity(node, incarnation))) {
+            giveUp(group, log, List.of());
         } else if (!log.configuration().voters().equals(voters)) {
-            if (source.end().index() == 0) giveUp(group, log, List.of());
-            goOnFrom(source, log, voters);
+            if (source.node() == node) goOnFrom(source, log, voters);
+            else follow(source, log, voters);
         }
         log.handBack();
     }
 
+    /** A confirmed write stays on two disks throughout, so a copy is given up only if it may be of another past. */
+    private void follow(ShardCopy source, RaftLog log, List<Identity> voters) {
+        if (plan.otherCopies() == FoundingPlan.OtherCopies.DELETE || log.isEmpty() || !log.leadsTo(source.end()))
+            giveUp(source.shard(), log, List.of(incarnation));
+        else if (endsAs(source, log)) log.found(voters);
+        else log.awaitFounded(incarnation);
+    }
+
+    private static boolean endsAs(ShardCopy source, RaftLog log) {
+        return LogPosition.ORDER.compare(log.positionAt(log.lastIndex()), source.end()) == 0;
+    }
+
     private void goOnFrom(ShardCopy source, RaftLog log, List<Identity> voters) {
-        if (LogPosition.ORDER.compare(log.positionAt(log.lastIndex()), source.end()) == 0) {
+        if (source.end().index() == 0) giveUp(source.shard(), log, List.of());
+        if (endsAs(source, log)) {
             log.found(voters);
             return;
         }
@@ -84,7 +96,7 @@ public final class FoundingLogs {
     }
 
     private void giveUp(int group, RaftLog log, List<Long> marks) {
-        boolean isKept = plan.otherCopies() == FoundingPlan.OtherCopies.SET_ASIDE && group != Refs.DIRECTORY;
+        boolean isKept = plan.otherCopies() == FoundingPlan.OtherCopies.KEEP && group != Refs.DIRECTORY;
         log.startAgain(isKept ? "the cluster '" + plan.name() + "' was founded on another copy" : null, marks);
     }
 }

@@ -29,9 +29,9 @@ public record FoundingPlan(
 
     /** What a node does with its copies of shards that were not chosen. */
     public enum OtherCopies implements Coded {
-        /** Their files stay until they have been replaced, since they may be the only others that there are. */
-        SET_ASIDE(0),
-        /** They go at once, and make room for their replacements. That is for data which is kept elsewhere too. */
+        /** They go on, if they are of the chosen one's past. The files of any other stay until it has been replaced. */
+        KEEP(0),
+        /** They go at once. That is for data which is kept elsewhere too, and for logs that were not written by Raft. */
         DELETE(1);
 
         private static final Codes<OtherCopies> CODES = Codes.of(OtherCopies.class);

@@ -10,11 +10,12 @@
  *       the new cluster's first map. If anything may be lost, that map begins a new <em>era</em>. The era is the top of every
  *       generation, so no reference that a lost write gave out can be given again (H2).
  *   <li><b>Switch.</b> The caller saves the plan on each node. When the node next starts, and before it speaks, {@link
- *       io.driftwood.founding.FoundingLogs} ends each chosen log with a configuration of the planned members, and gives up every
- *       other log. The directory and any shard with no copy start empty. The node then saves its new identity, and last of all
- *       erases the plan. A crash before that repeats the switch, which changes nothing more.
- *   <li><b>Copy.</b> Each group now looks as if all its members had restarted, and only the source's log is not empty. So the
- *       ordinary full-restart recovery (R4) makes the source the leader, and that fills the others.
+ *       io.driftwood.founding.FoundingLogs} ends each chosen log with a configuration of the planned members. Another member's log
+ *       gets the same end if it is the same log, is marked as not whole if it is an earlier one, and is otherwise given up. The
+ *       directory and any shard with no copy start empty. The node then saves its new identity, and last of all erases the plan.
+ *       A crash before that repeats the switch, which changes nothing more.
+ *   <li><b>Copy.</b> Each group now looks as if all its members had restarted, and only the chosen log is whole. So the
+ *       ordinary full-restart recovery (R4) goes on from that, and its leader fills the others.
  *   <li><b>Phases.</b> The coordinator's {@link io.driftwood.founding.FoundingDriver} takes every shard through the {@link
  *       io.driftwood.wire.FoundingPhase}s. A shard logs that it has entered a step before it works on it, and the directory logs
  *       the step's findings once every shard has finished. So a new leader of either resumes at the step that was under way, and

@@ -135,8 +135,7 @@ public record Assessment(
             throw new SalvageException(
                     "a write needs two disks, and only one node is left. Start another, and name it with --add");
         try {
-            return FoundingPlan.draw(
-                            name, former, ids, copies, losses.keySet(), FoundingPlan.OtherCopies.SET_ASIDE, random)
+            return FoundingPlan.draw(name, former, ids, copies, losses.keySet(), FoundingPlan.OtherCopies.KEEP, random)
                     .forgetting();
         } catch (IllegalArgumentException impossible) {
             throw new SalvageException(String.valueOf(impossible.getMessage()));

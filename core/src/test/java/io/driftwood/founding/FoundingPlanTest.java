@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FoundingPlanTest {
@@ -40,8 +41,7 @@ class FoundingPlanTest {
     }
 
     private FoundingPlan draw(ClusterMap former, Set<Integer> absent, List<ShardCopy> copies, Integer... losses) {
-        return FoundingPlan.draw(
-                "new", former, absent, copies, Set.of(losses), FoundingPlan.OtherCopies.SET_ASIDE, random);
+        return FoundingPlan.draw("new", former, absent, copies, Set.of(losses), FoundingPlan.OtherCopies.KEEP, random);
     }
 
     private static int[] nodesOf(FoundingPlan plan, int shard) {
@@ -53,6 +53,16 @@ class FoundingPlanTest {
         FoundingPlan plan = draw(FORMER, Set.of(), List.of(copy(1, 1, 2, 99), copy(1, 2, 3, 10), copy(1, 3, 3, 9)));
         assertEquals(copy(1, 2, 3, 10), plan.sourceOf(1));
         assertArrayEquals(new int[] {1, 2, 3}, nodesOf(plan, 1));
+    }
+
+    @Test
+    void theNextBestCopyGetsAMemberThoughTheShardWasNotPlacedThere() {
+        List<ShardCopy> copies = List.of(copy(1, 1, 2, 9), copy(1, 2, 2, 7), copy(1, 3, 2, 7));
+        for (int index : new int[] {7, 8}) {
+            List<ShardCopy> all = Stream.concat(copies.stream(), Stream.of(copy(1, 5, 2, index)))
+                    .toList();
+            assertArrayEquals(new int[] {1, 2, index == 7 ? 3 : 5}, nodesOf(draw(FORMER, Set.of(), all), 1));
+        }
     }
 
     @Test

@@ -89,13 +89,7 @@ final class LossyCluster implements AutoCloseable {
         var owner = read(cluster.node(BEHIND + 1).data()).owner();
         ClusterMap former = owner.identity().map();
         FoundingPlan plan = FoundingPlan.draw(
-                owner.name(),
-                former,
-                Set.of(),
-                copies,
-                Set.of(lossy),
-                FoundingPlan.OtherCopies.SET_ASIDE,
-                new Random());
+                owner.name(), former, Set.of(), copies, Set.of(lossy), FoundingPlan.OtherCopies.KEEP, new Random());
         try {
             for (EmbeddedNode node : cluster.nodes()) {
                 for (var file : plan.files(ReadOnlyDisk.BLOCK_BYTES).entrySet())

@@ -227,6 +227,26 @@ public final class RaftLog {
     }
 
     /**
+     * For a new cluster: keeps the entries for the founded log to extend or cut back, and forgets what else it knew of the former
+     * cluster. It is not whole, so it can't go on under the former configuration.
+     */
+    public void awaitFounded(long incarnation) {
+        term = Terms.of(configuration.epoch(), lastTerm());
+        refillingFor = List.of(incarnation);
+        tombstone = LogPosition.START;
+        saveState();
+    }
+
+    /** Whether this is sure to be the log that ends there, or an earlier one of its past, but for entries that are not committed. */
+    public boolean leadsTo(LogPosition end) {
+        LogPosition own = positionAt(lastIndex());
+        return !own.isAfter(end)
+                && !own.hasOtherLineageThan(end)
+                && !positionAt(commitIndex).contradicts(end)
+                && end.configuration().lineage().remembers(lastIndex());
+    }
+
+    /**
      * For a new cluster: forgets the copy, and all that it knew of the former cluster's terms and commits.
      *
      * @param whySetAside null to delete it at once

@@ -81,7 +81,7 @@ public final class CopyWatch {
             List<GroupLog> logs = node.storage().groups();
             held.values().removeIf(log -> hasGone(log, logs));
             for (GroupLog log : logs) {
-                if (log.lastIndex() == 0) continue;
+                if (log.lastIndex() == 0 || isFormerDirectory(log.id())) continue;
                 held.put(log.id(), log);
                 Reach reach = reach(log.id());
                 reach.logged = Math.max(reach.logged, log.lastIndex());
@@ -91,9 +91,15 @@ public final class CopyWatch {
             wasFailing = isFailing;
             if (turns++ % TURNS_PER_STATUS != 0) return;
             for (MemberStatus member : node.members()) {
+                if (isFormerDirectory(member.group())) continue;
                 Reach reach = reach(member.group());
                 reach.applied = Math.max(reach.applied, member.appliedIndex());
             }
+        }
+
+        /** A node that was left out of a salvage runs it until it hears. Its indexes say nothing of the new directory's. */
+        private boolean isFormerDirectory(int group) {
+            return isSalvaged && group == Refs.DIRECTORY && node.map().cluster() != map.cluster();
         }
 
         private void noteQuarantine() {

@@ -66,7 +66,7 @@ public final class FoundingScene {
         first.close();
         world.allowEvents(world.events() + 5_000_000);
         try {
-            found(chosen, firstShadows, random.chance(20));
+            found(chosen, firstShadows, random.chance(35));
         } catch (FoundingAudit.Over over) {
             world.log("the audit is over");
         }
@@ -90,7 +90,8 @@ public final class FoundingScene {
                 Cluster cluster = start(net, shadows, remains)) {
             var check = new FoundingCheck(world, shadows, remains.plan().map());
             var faults = new FoundingFaults(world, net, random.split(), cluster, latencyNs);
-            FoundingPhase last = isInterrupted ? FoundingPhase.values()[random.nextInt(4)] : FoundingPhase.OPEN;
+            FoundingPhase phase = isInterrupted ? FoundingPhase.values()[random.nextInt(4)] : FoundingPhase.OPEN;
+            FoundingPhase last = isInterrupted && random.chance(50) ? null : phase;
             BooleanSupplier isOpen = () ->
                     cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
             if (!world.runUntil(
@@ -105,8 +106,22 @@ public final class FoundingScene {
             world.count("founding: on one that was interrupted");
             Moment interrupted = Moment.of(cluster);
             cluster.machines().forEach(Machine::destroy);
+            checkSecondCopies(remains, interrupted);
             found(List.of(interrupted), shadows, false);
         }
+    }
+
+    /** R1: what was on two disks is still, so the loss of a source loses none of it. */
+    private void checkSecondCopies(Remains remains, Moment interrupted) {
+        List<ShardCopy> copies = Remains.copies(interrupted, first.tuning().storage());
+        remains.secondCopies().forEach((shard, committed) -> {
+            if (committed.index() == 0) return;
+            world.count("founding: a second copy must last");
+            long disks = copies.stream()
+                    .filter(copy -> copy.shard() == shard && !committed.isAfter(copy.end()))
+                    .count();
+            if (disks < 2) world.fail("a founding leaves a shard on one disk", "shard " + shard);
+        });
     }
 
     /** A node that is absent comes back with an empty disk, or never. */

@@ -16,6 +16,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,14 +24,22 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * What is left of a cluster, and the plan that an operator makes from it.
  *
  * @param disks by address. Each has the plan on it
  * @param mustHave how far each shard that is not said to have lost writes had got
+ * @param secondCopies for each shard, what is known to be committed on a second disk, unless that may be of another past
  */
-record Remains(FoundingPlan plan, SortedMap<String, SimulatedDisk> disks, Map<Integer, LogPosition> mustHave) {
+record Remains(
+        FoundingPlan plan,
+        SortedMap<String, SimulatedDisk> disks,
+        Map<Integer, LogPosition> mustHave,
+        Map<Integer, LogPosition> secondCopies) {
+    private record Held(ShardCopy copy, LogPosition committed) {}
+
     /** The last of the moments is the truth. Only the shards whose best copy differs from the truth's are said to have a loss. */
     static Remains of(List<Moment> moments, StorageSettings settings, SeededRandom random) {
         for (Moment moment : moments) moment.disks().values().forEach(SimulatedDisk::crash);
@@ -48,8 +57,9 @@ record Remains(FoundingPlan plan, SortedMap<String, SimulatedDisk> disks, Map<In
             if (random.chance(lostPercent) && listed(former, disks).size() > 2) disks.remove(address);
         }
         if (listed(former, disks).size() < 2) former = truth.map();
-        List<ShardCopy> copies = copies(former, disks, settings);
-        Map<Integer, LogPosition> mustHave = ends(copies(truth.map(), truth.disks(), settings));
+        List<Held> held = held(former, disks, settings);
+        List<ShardCopy> copies = held.stream().map(Held::copy).toList();
+        Map<Integer, LogPosition> mustHave = ends(copies(truth, settings));
         Map<Integer, LogPosition> left = ends(copies);
         Set<Integer> losses = new TreeSet<>();
         mustHave.forEach((shard, end) -> {
@@ -67,7 +77,32 @@ record Remains(FoundingPlan plan, SortedMap<String, SimulatedDisk> disks, Map<In
         FoundingPlan plan = random.chance(50) ? drawn : drawn.forgetting();
         for (SimulatedDisk disk : disks.values())
             plan.files(SimulatedDisk.BLOCK_BYTES).forEach(disk::put);
-        return new Remains(plan, disks, mustHave);
+        return new Remains(
+                plan, disks, mustHave, others == FoundingPlan.OtherCopies.KEEP ? secondCopies(held) : Map.of());
+    }
+
+    private static Map<Integer, LogPosition> secondCopies(List<Held> held) {
+        Map<Integer, LogPosition> seconds = new TreeMap<>();
+        held.stream()
+                .collect(Collectors.groupingBy(each -> each.copy().shard()))
+                .forEach((shard, all) -> {
+                    all.sort(Comparator.comparing((Held each) -> each.copy().end(), LogPosition.ORDER.reversed()));
+                    long pasts = all.stream()
+                            .map(each -> each.copy().end().configuration().lineage())
+                            .distinct()
+                            .count();
+                    if (all.size() > 1 && pasts == 1)
+                        seconds.put(shard, all.get(1).committed());
+                });
+        return seconds;
+    }
+
+    /** It cuts the moment's power. */
+    static List<ShardCopy> copies(Moment moment, StorageSettings settings) {
+        moment.disks().values().forEach(SimulatedDisk::crash);
+        return held(moment.map(), moment.disks(), settings).stream()
+                .map(Held::copy)
+                .toList();
     }
 
     private static List<NodeEntry> listed(ClusterMap map, Map<String, SimulatedDisk> disks) {
@@ -76,8 +111,8 @@ record Remains(FoundingPlan plan, SortedMap<String, SimulatedDisk> disks, Map<In
                 .toList();
     }
 
-    private static List<ShardCopy> copies(ClusterMap map, Map<String, SimulatedDisk> disks, StorageSettings settings) {
-        List<ShardCopy> copies = new ArrayList<>();
+    private static List<Held> held(ClusterMap map, Map<String, SimulatedDisk> disks, StorageSettings settings) {
+        List<Held> copies = new ArrayList<>();
         disks.forEach((address, disk) -> {
             NodeEntry node = map.nodeAt(address);
             if (node == null) return;
@@ -85,7 +120,9 @@ record Remains(FoundingPlan plan, SortedMap<String, SimulatedDisk> disks, Map<In
             for (GroupLog group : storage.groups()) {
                 var log = new RaftLog(group.id(), storage, new EntryCache(1));
                 if (group.id() != Refs.DIRECTORY && !log.isEmpty())
-                    copies.add(new ShardCopy(group.id(), node.id(), log.positionAt(log.lastIndex())));
+                    copies.add(new Held(
+                            new ShardCopy(group.id(), node.id(), log.positionAt(log.lastIndex())),
+                            log.positionAt(log.commitIndex())));
             }
         });
         return copies;
