@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -60,6 +59,9 @@ public final class ShadowShards implements AutoCloseable {
         /** What the digest was just before some of the entries. */
         final Map<Long, Long> digests = new HashMap<>();
 
+        /** Whether it has an entry that the former cluster had not committed. */
+        boolean hasGoneOn;
+
         Shadow(Shard shard) {
             this.shard = shard;
         }
@@ -88,21 +90,22 @@ public final class ShadowShards implements AutoCloseable {
         return next;
     }
 
-    /** @param count that of the first entry that a member applies. A checkpoint had those before it, so they were committed */
-    private Shadow begin(int id, long count) {
-        Shadow shadow = new Shadow(new Shard(new Bystander(id), context));
-        for (int i = 0; former != null && i < count - 1; i++) {
-            shadow.entries.add(former.entry(id, i));
-            shadow.shard.apply(Reader.of(shadow.entries.getLast()));
+    /** A founded cluster's members go on from checkpoints of the former, each from its own. What is in those was committed there. */
+    private void inherit(int id, Shadow shadow, long count, byte[] next) {
+        if (former == null || shadow.hasGoneOn) return;
+        while (shadow.entries.size() < count - 1) {
+            byte[] entry = former.entry(id, shadow.entries.size());
+            if (entry == null) return;
+            shadow.entries.add(entry);
+            shadow.shard.apply(Reader.of(entry));
         }
-        return shadow;
+        if (count > shadow.entries.size()) shadow.hasGoneOn = !Arrays.equals(next, former.entry(id, (int) count - 1));
     }
 
-    private byte[] entry(int shard, int place) {
+    private byte @Nullable [] entry(int shard, int place) {
         Shadow shadow = shadows.get(shard);
-        return shadow != null
-                ? shadow.entries.get(place)
-                : Objects.requireNonNull(former).entry(shard, place);
+        if (shadow != null && place < shadow.entries.size()) return shadow.entries.get(place);
+        return former == null || (shadow != null && shadow.hasGoneOn) ? null : former.entry(shard, place);
     }
 
     /** The listener, in place of any before, is given a shard and its number whenever that has committed an entry. */
@@ -132,8 +135,9 @@ public final class ShadowShards implements AutoCloseable {
             public void applying(int shard, long count, byte[] entry, int offset, int length) {
                 if (!compares) return;
                 if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
-                Shadow shadow = shadows.computeIfAbsent(shard, id -> begin(id, count));
+                Shadow shadow = shadows.computeIfAbsent(shard, id -> new Shadow(new Shard(new Bystander(id), context)));
                 byte[] bytes = Arrays.copyOfRange(entry, offset, offset + length);
+                inherit(shard, shadow, count, bytes);
                 if (count == shadow.entries.size() + 1) {
                     if (count % digestEvery == 0) shadow.digests.put(count, shadow.shard.digest());
                     shadow.entries.add(bytes);
