@@ -16,4 +16,4 @@ A shorter copy is not whole, so it can't go on under the former configuration.
 It loses none that were on two disks, but the copies can't prove that.
 
 **Test.** The simulator interrupts foundings just after the switch, and checks that two disks still have what two had committed. The planted bugs are `founding-one-copy`,
-`founding-keeps-other-past` and `founding-short-copy-is-whole`. `FoundingPlanTest` has the next best copy.
+`founding-keeps-other-past` and `founding-short-copy-is-whole`. `FoundingLogsTest` has each kind of copy, and `FoundingPlanTest` the next best one.
