@@ -135,8 +135,13 @@ class FoundingStepsTest {
         rig.allocate();
         beginFounding();
         assertEquals(1, take(FoundingPhase.DROP).highestProgram());
+        rig.program.frames.clear();
         rig.submit(MessageType.READ, List.of());
-        assertEquals(MessageType.EXPIRED, MessageType.of(rig.program.frames.removeLast()[0]));
+        assertEquals(
+                List.of(MessageType.EXPIRED),
+                rig.program.frames.stream()
+                        .map(frame -> MessageType.of(frame[0]))
+                        .toList());
     }
 
     @Test
