@@ -113,6 +113,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The simulator](simulator.md) | Run production code in virtual time, with faults aimed at messages | All 25 planted bugs are caught within 1,425 seeds |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
+| [Checking leases independently](checking-leases.md) | Judge jobs by a logbook that each transaction signs, and let no repeat excuse itself | 100,000 jobs took effect once under faults; reading the code found what no run did |
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
