@@ -11,6 +11,6 @@ both fields were gone, and the object that the handle had pointed to was freed.
 
 **Fix.** A write is merged with the value that it replaces, or refused. [The design](../older-writers.md) has the rules, and what is left to the program.
 
-**Tests.** `OlderWritersTest`.
+**Tests.** `OlderWritersTest`. The simulator's runs of collections have older programs too, and catch the planted bugs `newer-value-replaced-unread` and `nested-fields-dropped`.
 
 **Cost.** None for flat records. A write over a nested record or a `float` first reads it.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class LinearizableHistory<S> {
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** A search that has met so many dead ends has failed. Those that succeed meet some thousands at most. */
+    /** A search that has met so many dead ends has failed. Those that succeed seldom meet more than a fiftieth of that. */
     private static final int MAX_DEAD_ENDS = 1_000_000;
 
     private final S initial;
