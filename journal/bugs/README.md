@@ -323,5 +323,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unexplained-waits](unexplained-waits.md) | with no fault, a call now and then waits over 5 ms | **not fixed, and has no test** |
 | [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | an assumption |
+| [wrong-cluster-command](wrong-cluster-command.md) | an operator's command went to another cluster, which had taken a node's address | fixed |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

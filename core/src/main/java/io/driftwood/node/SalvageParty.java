@@ -77,6 +77,10 @@ final class SalvageParty {
         return current().succession().formerNames();
     }
 
+    List<Long> formerIds() {
+        return current().succession().formerIds();
+    }
+
     /** Where a latecomer that has set its data aside can find the new cluster. */
     List<String> contacts() {
         return record.stage() instanceof SalvageRecord.Running(var contacts) ? contacts : List.of();

@@ -272,7 +272,8 @@ public final class ServerNode implements Actor {
                 else membership.redirect(from, Refs.DIRECTORY);
             }
             case ASK -> {
-                AdminRequest request = AdminRequest.admit(from, AskMessage.read(body));
+                AskMessage ask = AskMessage.read(body);
+                AdminRequest request = isMeantForUs(ask) ? AdminRequest.admit(from, ask) : null;
                 if (request != null
                         && (request.command() == AdminCommand.REFERRERS || request.command() == AdminCommand.OBJECT))
                     handleShardQuery(request);
@@ -280,6 +281,14 @@ public final class ServerNode implements Actor {
             }
             default -> throw new MalformedException("a node does not take " + type);
         }
+    }
+
+    /** A command for another cluster is dropped, and its sender tries another node. An operator may follow a salvage. */
+    private boolean isMeantForUs(AskMessage ask) {
+        return ask.cluster() == 0
+                || self.identity().isNone()
+                || ask.cluster() == self.map().cluster()
+                || membership.salvage.formerIds().contains(ask.cluster());
     }
 
     private void handleAdmin(AdminRequest request, @Nullable Coordinator coordinator) {

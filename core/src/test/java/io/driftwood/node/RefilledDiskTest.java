@@ -185,7 +185,7 @@ class RefilledDiskTest {
     }
 
     private static Writer ask(AdminCommand command, String arguments) {
-        return new AskMessage(1, command.word(), arguments.getBytes(StandardCharsets.UTF_8)).frame(new Writer(), 0);
+        return new AskMessage(1, 0, command.word(), arguments.getBytes(StandardCharsets.UTF_8)).frame(new Writer(), 0);
     }
 
     @Test

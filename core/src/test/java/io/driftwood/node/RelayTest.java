@@ -150,6 +150,7 @@ class RelayTest {
         Writer evict = new Writer()
                 .begin(MessageType.ASK, 0)
                 .i64(1)
+                .i64(0)
                 .string(AdminCommand.EVICT.word())
                 .string(Integer.toString(honest.program()));
         assertEquals(

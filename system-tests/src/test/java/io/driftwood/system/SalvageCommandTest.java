@@ -16,6 +16,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,8 @@ class SalvageCommandTest {
             long former = cluster.status().cluster();
             writeWhileOneNodeIsBehind(cluster);
             cluster.addNode();
+            awaitListening(cluster, 3);
+            awaitListening(cluster, 4);
             String salvage = "salvage --cluster second --add " + cluster.address(4);
             driftwood.fails(salvage, "name the rest: --without 1,2");
             salvage += " --without 1,2";
@@ -56,6 +59,7 @@ class SalvageCommandTest {
             cluster.kill(3);
             cluster.kill(4);
             cluster.start(4);
+            awaitListening(cluster, 4);
             driftwood.fails("status --check --seeds " + cluster.address(4), "frozen by `driftwood salvage`");
             cluster.start(3);
             driftwood.eventuallySucceeds(salvage + " --force", "The cluster is now 'second'");
@@ -94,6 +98,14 @@ class SalvageCommandTest {
         cluster.kill(1);
         cluster.kill(2);
         cluster.start(3);
+    }
+
+    /** Starting a node does not wait for its JVM. */
+    private static void awaitListening(LocalCluster cluster, int number) {
+        try (Operator operator = Operator.connect(cluster.options().deadline(PATIENCE))) {
+            operator.askNodeAsync(cluster.address(number), AdminCommand.NODE_STATUS, "")
+                    .join();
+        }
     }
 
     private static boolean hasObjectsOnEveryMember(ClusterStatus status) {

@@ -45,7 +45,7 @@ public final class SimulatedOperator implements Actor {
     }
 
     private void send(String address, AdminCommand command, String arguments) {
-        Writer frame = new AskMessage(++asked, command.word(), arguments.getBytes(StandardCharsets.UTF_8))
+        Writer frame = new AskMessage(++asked, 0, command.word(), arguments.getBytes(StandardCharsets.UTF_8))
                 .frame(new Writer(), Refs.DIRECTORY);
         process.run(() -> process.link(address).send(frame));
     }

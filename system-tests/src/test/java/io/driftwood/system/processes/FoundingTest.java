@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.system.Commands;
 import java.io.IOException;
@@ -81,6 +83,16 @@ class FoundingTest extends ClusterCase {
         new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", first.address(1)))
                 .succeeds("status --dir b", "4 of 4 nodes up");
         driftwood.fails("status --dir b --seeds " + first.address(1), "not both");
+    }
+
+    @Test
+    void anOperatorsCommandNeverReachesAnotherClusterThatHasTakenTheAddresses() {
+        LocalCluster first = start(plan(3).basePort(lowestPort()));
+        first.killAll();
+        closing(() -> LocalCluster.stopAll(directory().resolve("b")));
+        new Commands(directory())
+                .succeeds("cluster up --dir b --nodes 3 --memory 256m --port " + lowestPort(), "3 of 3 nodes up");
+        assertThrows(RefusedException.class, first::status);
     }
 
     @Test

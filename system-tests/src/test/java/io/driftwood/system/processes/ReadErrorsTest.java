@@ -98,9 +98,10 @@ class ReadErrorsTest extends ClusterCase {
                                 .filter(each -> each.contains("only an operator"))
                                 .count()
                         == 3 * 4);
-        for (int group = 0; group <= 3; group++)
-            new Commands(directory())
-                    .succeeds("recover " + group + " --force --seeds " + String.join(",", cluster.seeds()));
+        String seeds = " --seeds " + String.join(",", cluster.seeds());
+        var driftwood = new Commands(directory());
+        driftwood.fails("recover 0 --force" + seeds, "driftwood salvage");
+        driftwood.succeeds("salvage --cluster mended --force --accept-loss 0,1,2,3" + seeds, "is now 'mended'");
         writes.verify(connect());
     }
 

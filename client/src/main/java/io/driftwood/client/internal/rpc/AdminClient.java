@@ -94,7 +94,9 @@ public final class AdminClient {
     }
 
     private void send(Question question, Link to) {
-        to.send(encoder.frame(Refs.DIRECTORY, new AskMessage(question.id, question.command, question.arguments)));
+        long cluster = question.address == null ? routes.map().cluster() : 0;
+        to.send(encoder.frame(
+                Refs.DIRECTORY, new AskMessage(question.id, cluster, question.command, question.arguments)));
     }
 
     /** There is a new guess at the coordinator. */
