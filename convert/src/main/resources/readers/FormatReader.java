@@ -51,10 +51,14 @@ final class FormatReader {
     Writer survey() throws ReflectiveOperationException {
         byte[] saved = storage.record("cluster");
         Writer out = new Writer();
+        ClusterMap.NodeEntry self = null;
         if (saved != null) {
             Reader owner = Reader.of(saved);
-            out.string(owner.string()).string(Particulars.readName(owner));
-            writeMap(ClusterIdentity.read(owner).map(), out);
+            String address = owner.string();
+            out.string(address).string(Particulars.readName(owner));
+            ClusterMap map = ClusterIdentity.read(owner).map();
+            writeMap(map, out);
+            self = map.nodeAt(address);
         } else if (logs.values().stream().allMatch(RaftLog::isEmpty)) {
             writeMap(ClusterMap.EMPTY, out.string("").string(""));
         } else {
@@ -67,7 +71,10 @@ final class FormatReader {
         out.i32(held.size());
         for (int group : held) {
             RaftLog log = logs.get(group);
-            out.i32(group).bool(Particulars.isWhole(log)).list(undecidedPositions(log), FormatReader::writePosition);
+            out.i32(group)
+                    .bool(Particulars.isWhole(log))
+                    .bool(Particulars.isEndInDoubt(log, self == null ? 0 : self.id()))
+                    .list(undecidedPositions(log), FormatReader::writePosition);
             if (group == Refs.DIRECTORY) {
                 writeDirectory(log, out);
             } else {

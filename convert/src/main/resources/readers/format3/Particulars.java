@@ -30,6 +30,10 @@ final class Particulars {
         return true;
     }
 
+    static boolean isEndInDoubt(RaftLog log, int node) {
+        return false;
+    }
+
     static String damageIn(RaftLog log) {
         return log.damage();
     }

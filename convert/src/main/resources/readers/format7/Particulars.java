@@ -39,6 +39,10 @@ final class Particulars {
         return log.isWhole();
     }
 
+    static boolean isEndInDoubt(RaftLog log, int node) {
+        return log.isEndInDoubt(node);
+    }
+
     static String damageIn(RaftLog log) {
         return log.damageAfter(0);
     }

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             ConvertCommand.SurveyStep.class,
             ConvertCommand.PlanStep.class,
             ConvertCommand.ApplyStep.class,
+            ConvertCommand.Undo.class,
             ConvertCommand.OfBackup.class
         })
 final class ConvertCommand implements Runnable {
@@ -147,6 +148,21 @@ final class ConvertCommand implements Runnable {
         @Override
         public void run() {
             parent.with(converter -> converter.apply(data.path, plan));
+        }
+    }
+
+    @Command(name = "undo", description = "Puts the old files back, and aside all that has been written since.")
+    static final class Undo extends Step {
+        @Option(
+                names = {"--dir", "--data"},
+                required = true,
+                paramLabel = "DIR",
+                description = "A local cluster's, or one node's data directory.")
+        private Path directory = Path.of("");
+
+        @Override
+        public void run() {
+            parent.with(converter -> InPlaceConversion.undo(converter, directory));
         }
     }
 

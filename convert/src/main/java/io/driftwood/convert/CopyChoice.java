@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -54,13 +56,21 @@ record CopyChoice(int node, Copy copy) {
                 .toList();
         for (List<Integer> voters :
                 inForce.stream().flatMap(CopyChoice::possibleVoters).toList()) {
+            IntPredicate isLost =
+                    node -> !copies.containsKey(node) || !copies.get(node).isWhole();
+            // A power cut can leave every end in doubt, and the release then goes on. But beside a lost copy, an end
+            // that is in doubt
+            // does not prove that nothing is lost.
+            if (voters.stream().noneMatch(isLost::test)) continue;
             List<Integer> lacking = voters.stream()
-                    .filter(node ->
-                            !copies.containsKey(node) || !copies.get(node).isWhole())
+                    .filter(node -> isLost.test(node)
+                            || Objects.requireNonNull(copies.get(node)).isEndInDoubt())
                     .toList();
             if (lacking.size() > voters.size() / 2)
                 throw refusal(
-                        shard, "may have confirmed writes on nodes " + lacking + " alone, and they have no whole copy");
+                        shard,
+                        "may have confirmed writes on nodes " + lacking
+                                + " alone, and their copies are missing or may not be whole");
         }
         return best;
     }

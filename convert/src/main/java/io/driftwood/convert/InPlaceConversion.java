@@ -54,6 +54,25 @@ public final class InPlaceConversion {
         }
     }
 
+    /** Takes every data directory under this one, or just this one, back to the earlier release. It may be run again. */
+    public static void undo(Converter converter, Path top) throws IOException {
+        if (!Files.isDirectory(top)) throw new ConversionException("there is no directory " + top);
+        List<Path> found = DataDirectories.under(top);
+        if (found.isEmpty()) throw new ConversionException(top + " has no node's data");
+        List<NodeDirectory> directories = new ArrayList<>();
+        try {
+            for (Path data : found) directories.add(converter.lock(data));
+            DurableFiles.delete(top.resolve(PLAN_FILE));
+            for (NodeDirectory directory : directories) {
+                boolean hasUndone = directory.undo(converter.random.nextLong() | 1);
+                converter.progress.accept(
+                        directory.path + (hasUndone ? " is as it was before." : " has nothing to undo."));
+            }
+        } finally {
+            for (NodeDirectory directory : directories) directory.close();
+        }
+    }
+
     private void convert(Path top, Set<String> without) throws IOException {
         Path planFile = top.resolve(PLAN_FILE);
         List<NodeDirectory> left = new ArrayList<>();

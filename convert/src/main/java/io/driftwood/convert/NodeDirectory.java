@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * converted/                       the same, once they are all durable
  * format-N.partial/                the old files, while they are moved there
  * format-N/                        the same, once they all have been. It stays, until the operator deletes it
+ * format-M.undone/                 the new files, if the operator has gone back
  * </pre>
  *
  * Each step is one rename, and which of these exist says which step is next.
@@ -75,6 +76,10 @@ final class NodeDirectory implements AutoCloseable {
     void putGuard(int format, long number) throws IOException {
         if (guard().equals(OptionalLong.of(number))) return;
         checkHasNoKeptFiles(format);
+        writeGuard(number);
+    }
+
+    private void writeGuard(long number) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(GUARD_BYTES);
         FileFormat.putStamp(bytes.duplicate().order(ByteOrder.LITTLE_ENDIAN), FileFormat.BEING_CONVERTED);
         // Under a name that no node takes for a record, until it is whole.
@@ -116,8 +121,45 @@ final class NodeDirectory implements AutoCloseable {
             for (Path file : nodesFiles(converted)) move(file, path.resolve(file.getFileName()));
             FileTrees.delete(converted);
         }
+        removeGuard();
+    }
+
+    private void removeGuard() throws IOException {
         DurableFiles.delete(path.resolve(GUARD));
         changes.accept("deleted " + path.resolve(GUARD));
+    }
+
+    /**
+     * Puts the old files back, from wherever a conversion or an earlier call got to, and the new ones aside. Returns whether there
+     * was anything to do.
+     *
+     * @param number for the guard meanwhile. No plan may have it, or that could switch the directory again when it is half undone
+     */
+    boolean undo(long number) throws IOException {
+        int format = FileFormat.VERSION - 1;
+        while (format > 0 && Files.notExists(kept(format)) && Files.notExists(partial(format))) format--;
+        boolean hasSwitched = Files.exists(kept(format))
+                && (guard().isPresent() || !nodesFiles(kept(format)).isEmpty());
+        if (!hasSwitched && guard().isEmpty()) return false;
+        Path undone = path.resolve("format-" + FileFormat.VERSION + ".undone");
+        if (hasSwitched && DirectoryFormat.versions(path).contains(format))
+            throw new ConversionException("both " + path + " and " + kept(format) + " have files of format " + format);
+        if (guard().isEmpty() && Files.exists(undone))
+            throw new ConversionException(undone + " is from an earlier time that you went back. Move it away first");
+        writeGuard(number);
+        if (hasSwitched) {
+            DurableFiles.createDirectories(undone);
+            for (Path file : nodesFiles(path)) move(file, undone.resolve(file.getFileName()));
+            // This name says that the files which are in place are old ones too.
+            move(kept(format), partial(format));
+        }
+        if (Files.exists(partial(format))) {
+            for (Path file : nodesFiles(partial(format))) move(file, path.resolve(file.getFileName()));
+            DurableFiles.delete(partial(format));
+        }
+        beginNewFiles();
+        removeGuard();
+        return true;
     }
 
     Path kept(int format) {

@@ -46,9 +46,10 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
      * A log that is not empty, and what it comes to at its end.
      *
      * @param isWhole false while it is being refilled
+     * @param isEndInDoubt whether it may lack the last batch that its node acknowledged, as after a torn write (S12)
      * @param recent the last place that it knows to be committed, each change of members after that, and its end
      */
-    record Copy(int group, boolean isWhole, List<Position> recent, Content content) {
+    record Copy(int group, boolean isWhole, boolean isEndInDoubt, List<Position> recent, Content content) {
         Position end() {
             return recent.getLast();
         }
@@ -57,6 +58,7 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
             int group = in.i32();
             return new Copy(
                     group,
+                    in.bool(),
                     in.bool(),
                     in.list(Position::read),
                     group == Refs.DIRECTORY

@@ -24,12 +24,15 @@ class CopyChoiceTest {
     private final Map<Integer, Survey> surveys = new TreeMap<>();
     private final List<Position> committed = new ArrayList<>();
 
+    private final List<Integer> doubted = new ArrayList<>();
+
     private static Position at(int term, long index) {
         return new Position(0, term, index, Lineage.NONE, VOTERS, List.of());
     }
 
     private void give(int node, boolean isWhole, Position... recent) {
-        var copy = new Copy(SHARD, isWhole, List.of(recent), new OfShard(true, LooseEnds.of(List.of())));
+        var copy = new Copy(
+                SHARD, isWhole, doubted.contains(node), List.of(recent), new OfShard(true, LooseEnds.of(List.of())));
         var map = new FormerMap(ClusterMap.EMPTY, Map.of(), false, false);
         surveys.put(node, new Survey(node, "n" + node, "test", map, List.of(), List.of(copy)));
         committed.add(recent[0]);
@@ -78,6 +81,16 @@ class CopyChoiceTest {
         give(2, false, at(1, 5));
         assertRefused("nodes [2, 3] alone");
         give(3, true, at(1, 4));
+        assertEquals(2, chosen());
+    }
+
+    @Test
+    void anEndThatIsInDoubtCountsOnlyBesideALostCopy() {
+        doubted.addAll(List.of(2, 3));
+        give(1, true, at(1, 5));
+        give(2, true, at(1, 5));
+        assertRefused("nodes [2, 3] alone");
+        give(3, true, at(1, 5));
         assertEquals(2, chosen());
     }
 

@@ -46,6 +46,11 @@ class ConvertTest extends ClusterCase {
         // The files that are kept are no part of a later backup.
         for (int node = 1; node <= NODES; node++) cluster().stop(node);
         driftwood().succeeds("restore --from cluster", "can be restored");
+
+        driftwood().succeeds("convert undo --dir cluster", "is as it was before");
+        driftwood().succeeds("convert undo --dir cluster", "has nothing to undo");
+        LocalCluster.delete(data(1).resolve("format-8.undone"));
+        assertEquals(before, nodesFiles(data(1)));
     }
 
     @Test
