@@ -131,6 +131,8 @@ public final class Guest {
                 .thenRun(forEver);
         for (int i = 0; i < 2 * ForkJoinPool.getCommonPoolParallelism(); i++)
             ForkJoinPool.commonPool().execute(forEver);
+        // The short timeout below is for the tries at rejoining. It is too short for a cold JVM to load TLS in.
+        Driftwood.connect(options).close();
         Driftwood heap = Driftwood.connect(options.name("guest")
                 .lease(Duration.ofSeconds(2))
                 .deadline(Duration.ofSeconds(1))

@@ -59,7 +59,8 @@ class SomebodyElsesJvmTest extends ClusterCase {
     void theClientNeedsNeitherTheCommonPoolNorTheJdksTimer() throws Exception {
         LocalCluster cluster = start(plan(3).tls(true));
         Process guest = launch(Guest.class, "blocks the JDK's threads");
-        await("the program to start", () -> output().contains("ready"));
+        await("the program to start", () -> output().contains("ready") || !guest.isAlive());
+        assertTrue(output().contains("ready"), output());
         Path tokenFile = Objects.requireNonNull(cluster.programCredentials()).resolve("token");
         String token = Files.readString(tokenFile);
         Files.writeString(tokenFile, "a token that keeps it from joining again");
