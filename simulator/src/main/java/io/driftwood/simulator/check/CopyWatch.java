@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * R8. A copy is put out of use only if its disk has rotted or the cluster has been salvaged. Its files are destroyed only when the
+ * R8. A copy is put out of use only if its disk has rotted or a salvage has chosen another. Its files are destroyed only when the
  * node has again all that it had applied, or when a whole group of other nodes has.
  */
 public final class CopyWatch {
@@ -115,7 +115,8 @@ public final class CopyWatch {
                 if (turns > 0 || node.map().ancestry().isFounding())
                     setAsideAt = node.storage().position();
                 world.count("copies: set aside");
-                if (!disk.hasRotted() && !isSalvaged && !isAbandoned(group))
+                boolean wasPassedOver = isSalvaged && kept.why().endsWith("was founded on another copy");
+                if (!disk.hasRotted() && !wasPassedOver && !isAbandoned(group))
                     world.fail("a sound copy is taken for damaged", machine + ", group " + group + ": " + kept.why());
             }
         }
