@@ -10,12 +10,12 @@ Reading found all seven. No run that was not aimed at one found anything.
 | | found | outcome |
 |---|---|---|
 | 1 | A switch left each shard on one usable disk until it had been copied again. One `kill -9`, 3 s after a salvage that had lost nothing, left a shard with 381 of its 4,939 entries | [Fixed](bugs/founded-on-one-disk.md). Tried again with the nodes unable to copy, and one disk deleted, for each of four nodes: nothing was lost |
-| 2 | The manual's way back from an upgrade began with `rm`. Run twice, it deleted the old files | `convert undo` replaces it |
+| 2 | The manual's way back from an upgrade began with `rm`. Run twice, it deleted the old files | `convert undo` replaces it. Killed six times and repeated, that gave back the old files bit for bit |
 | 3 | `convert --without` took a doubted end for proof that nothing was lost | Fixed. It was found and judged by reading only |
 | 4 | With the roots' shard lost, the preview said that nothing else was, though the first cycle then frees the whole heap | The preview and the manual say so |
 | 5 | After both sides of a cut had been salvaged, the command printed the other side's losses | Fixed |
 | 6 | A nested record whose declaration was lost could be read by another's fields | [Fixed](bugs/lost-alternative.md) |
-| 7 | A backup of format 3 that mixed two stops was converted without a word | OUTCOME7 |
+| 7 | A backup of format 3 that mixed two stops was converted without a word | It is refused if a committed entry is on too few disks. That catches one of the two mixtures that were tried. It misses the other, in which no shard has two old members beside a later one. The same rule for the directory would catch more, and was not tried |
 
 ## What was tried
 
@@ -52,4 +52,5 @@ Three things were seen and left, since none loses data.
 | Simulated nodes drop former programs' frames | Only for a wrong key, and only after a salvage, as a real node does. `SalvageTest` has a program that runs on |
 | The cut link waits for three members | As strict: a group that stays short now fails the seed |
 | `RefilledDiskTest.damageTheLastBatchOfN2` | Right. It repeats only the setting up, until just one batch is in play, and asserts what it did |
+| `ReadErrorsTest`, `SalvageCommandTest`, `Guest` | As strict. The first ends in a salvage and still verifies every write. The others only wait for a JVM |
 | [limit-lifted-early](bugs/limit-lifted-early.md) | Right. Its test fails without the fix. The index to reach is fixed when first seen, so writes can't keep the limit on for ever |

@@ -59,8 +59,7 @@ record CopyChoice(int node, Copy copy) {
             IntPredicate isLost =
                     node -> !copies.containsKey(node) || !copies.get(node).isWhole();
             // A power cut can leave every end in doubt, and the release then goes on. But beside a lost copy, an end
-            // that is in doubt
-            // does not prove that nothing is lost.
+            // that is in doubt does not prove that nothing is lost.
             if (voters.stream().noneMatch(isLost::test)) continue;
             List<Integer> lacking = voters.stream()
                     .filter(node -> isLost.test(node)
@@ -72,7 +71,32 @@ record CopyChoice(int node, Copy copy) {
                         "may have confirmed writes on nodes " + lacking
                                 + " alone, and their copies are missing or may not be whole");
         }
+        Position latest = committed.stream().max(Position.ORDER).orElse(null);
+        if (latest != null
+                && latest.epoch() == end.epoch()
+                && inForce.stream()
+                        .flatMap(CopyChoice::possibleVoters)
+                        .noneMatch(voters -> mayHaveCommitted(voters, latest, copies)))
+            throw refusal(
+                    shard,
+                    "had committed its entry " + latest.index()
+                            + ", which most of its copies lack. Some directory is from an earlier time than the rest");
         return best;
+    }
+
+    /**
+     * A committed entry is on a majority of the voters' disks. If it is not, one of those is old, and another shard may have no later
+     * copy. Nothing else shows that in a release whose nodes kept no word of other groups.
+     */
+    private static boolean mayHaveCommitted(List<Integer> voters, Position entry, Map<Integer, Copy> copies) {
+        long mayHaveIt = voters.stream()
+                .map(copies::get)
+                .filter(copy -> copy == null
+                        || !copy.isWhole()
+                        || copy.isEndInDoubt()
+                        || Position.ORDER.compare(copy.end(), entry) >= 0)
+                .count();
+        return mayHaveIt > voters.size() / 2;
     }
 
     private static boolean isOfAnotherPast(Position committed, Position end) {

@@ -108,6 +108,16 @@ class CopyChoiceTest {
     }
 
     @Test
+    void aCommittedEntryOnOnlyOneDiskShowsThatAnotherIsOld() {
+        give(1, true, at(1, 9));
+        give(2, true, at(1, 5));
+        give(3, true, at(1, 5));
+        assertRefused("from an earlier time");
+        give(3, true, at(1, 5), at(1, 9));
+        assertEquals(3, chosen());
+    }
+
+    @Test
     void aLogThatHasGoneOnWithoutACommittedEntryIsAnotherPast() {
         give(1, true, at(1, 9));
         give(2, true, at(2, 7));
