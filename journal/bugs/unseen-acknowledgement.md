@@ -13,7 +13,8 @@ And a body began receives on two channels, handled those that were done, and ret
 and is a `BadArgumentException` otherwise, whether or not a message has come. To acknowledge only messages whose fields were read was rejected: a body that merely counts its messages would then count one twice.
 
 That left `x.applyToEither(y, ...)`, which chains a stage to both futures and drops one value. A body that then cancelled both lost 63 of 400 messages with no error, since a cancel that comes too late does nothing.
-Now such a cancel voids whatever had been chained, so the body must `join`. A body that uses such a stage and does not cancel gets the error only when the other receive is still waiting, and can still drop a message.
+Now such a cancel voids whatever had been chained, so the body must `join`. A body that did not cancel could still drop a message, so a receive, and every stage that follows from one,
+now refuses the nine `Either` methods (`UnracedFuture`). A body can still hand a receive to a future of its own, as `timer.applyToEither(receive, ...)` does. That is its own code discarding a value that it was given, as ignoring the result of `join` is.
 
 The same check found that a second wait could outlast the first message's lease, so that the transaction never committed, and that a wait which was interrupted, or followed a conflict, counted against the deadline.
 The clock now stands still only until the first message, however the wait ends, and a later wait ends when half of the time left has gone.

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** A future that knows whether its caller has taken its value, or has chained something to it that will. */
-final class AwaitedFuture<T> extends CompletableFuture<T> {
+final class AwaitedFuture<T> extends UnracedFuture<T> {
     private volatile boolean isTaken;
     private volatile boolean isChained;
 
@@ -26,7 +26,7 @@ final class AwaitedFuture<T> extends CompletableFuture<T> {
     }
 
     /**
-     * A stage that waits for either of two futures drops the value of one. So a caller that cancels this, though too late, may
+     * Another future's stage that waits for either it or this drops the value of one. So a caller that cancels this, though too late, may
      * never have had its value, whatever it has chained so far.
      */
     @Override
@@ -59,7 +59,7 @@ final class AwaitedFuture<T> extends CompletableFuture<T> {
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         isChained = true;
-        return new CompletableFuture<>();
+        return super.newIncompleteFuture();
     }
 
     /** A stage that is composed or combined with it asks for this. */

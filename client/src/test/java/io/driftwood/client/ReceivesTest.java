@@ -442,12 +442,28 @@ class ReceivesTest {
     }
 
     @Test
+    void soIsOneThatRacesTwoReceivesThoughBothHaveAMessage() {
+        var mistaken = scope.async().transact(tx -> {
+            var first = tx.receiveAsync(channel, MINUTE).thenApply(message -> message);
+            var second = tx.receiveAsync(channel, MINUTE);
+            return first.thenCombine(second, (one, other) -> one)
+                    .thenCompose(both -> first.applyToEither(second, message -> message));
+        });
+        stage.reply(expect("LEASE", "LEASE"), leased(2), leased(3));
+        stage.reply(stage.one(MessageType.READ), ok());
+        failure(BadArgumentException.class, mistaken);
+        expect("RELEASE 2", "RELEASE 3");
+    }
+
+    @Test
     void soIsOneThatTakesEitherOfTwoMessagesAndCancelsTooLate() {
         var returned = new CompletableFuture<Boolean>();
         var mistaken = scope.async().transact(tx -> {
             var first = tx.receiveAsync(channel, MINUTE);
             var second = tx.receiveAsync(channel, MINUTE);
-            return first.applyToEither(second, message -> message)
+            return new CompletableFuture<Optional<Message>>()
+                    .applyToEither(first, message -> message)
+                    .applyToEither(second, message -> message)
                     .thenCombine(returned, (message, now) -> List.of(first.cancel(false), second.cancel(false)));
         });
         stage.reply(expect("LEASE", "LEASE"), leased(2), leased(3));

@@ -1,0 +1,75 @@
+package io.driftwood.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A transaction's receive, or a stage that follows from one. It refuses to be raced against another future, since the loser's
+ * message would be acknowledged with nobody having used it.
+ */
+class UnracedFuture<T> extends CompletableFuture<T> {
+    private static BadArgumentException refusal() {
+        return new BadArgumentException("a transaction's receive can't be in a stage that takes either of two futures,"
+                + " which would drop a message if both had one. Wait for anyOf them, cancel each, and join those that"
+                + " could not be cancelled");
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new UnracedFuture<>();
+    }
+
+    @Override
+    public final <U> CompletableFuture<U> applyToEither(
+            CompletionStage<? extends T> other, Function<? super T, U> action) {
+        throw refusal();
+    }
+
+    @Override
+    public final <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action) {
+        throw refusal();
+    }
+
+    @Override
+    public final <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> acceptEitherAsync(
+            CompletionStage<? extends T> other, Consumer<? super T> action) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> acceptEitherAsync(
+            CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+        throw refusal();
+    }
+
+    @Override
+    public final CompletableFuture<Void> runAfterEitherAsync(
+            CompletionStage<?> other, Runnable action, Executor executor) {
+        throw refusal();
+    }
+}
