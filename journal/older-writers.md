@@ -48,3 +48,25 @@ the release have none, and a row of its own would move every later field.
   ("the attempt read something with unknown fields, made another of its type, and overwrote a link to the first"). That is also exactly a replan, and a push onto a linked list. An older planner
   would be refused for every order that a newer one had touched, with no way round. So there is `createInPlaceOf`, and a list's `update`, for a program that means a copy.
 - **An enum's constant, or a whole number, that the writer cannot read** fails the read, so it is never written back. A blind write of that very field replaces it, as it was asked to.
+
+## A record that is stored somewhere else
+
+A merge with the value that is replaced does nothing for a message that is passed on, or a value that moves to another key: [older-copy](bugs/older-copy.md). These were not timed either.
+
+| option | why not, or why |
+|---|---|
+| Tell programs to use `Message.asDraft`, and to move values by their handles | The natural code still loses data, with no error |
+| Refuse to acknowledge or remove what has more than the program knows of | It covers even a changed copy, but it stops every older consumer during a deploy |
+| Have each transaction remember what it has decoded | It misses the calls on a scope, and the code that flattens a nested record knows of no transaction |
+| **A weak table by identity for each record class, of only those records that had more** | Chosen. Every route ends in `RecordLayout.draft` or `RecordShape.flatten`, so two places cover them all |
+
+- **What is written can now have a rest of its own,** which the merge had never met. Unchanged, it would have appended the stored rest after the written one, and would not have recognised a whole element as the one that it was.
+  Elements are now matched exactly first, and then by their looks. Otherwise two that look alike could both end with the same permit.
+- **The record's own rest wins over that of the value that it replaces.** The other way, a cargo that is moved onto a taken key would get another's permit. So a `get` and a later `put` of the same record write back the added fields
+  as they were read, as they do the known ones, and as they would in the newer program.
+- **The table holds no object of the heap by itself.** An origin's handles are those of the scope that read it, and a write is refused once that has closed. That is so even if the value that is replaced has the same handles, which used to pass.
+- **The first table held its origins strongly,** and was swept only by the next use of the class. An idle program would have kept a closed client, and in the automatic scope the heap's objects. Now an origin with handles
+  belongs to their client, whose loop drops it as it does automatic handles. What the table keeps until its next use is plain data.
+- **An object and a nested record are not turned into each other.** The registry has the added fields' types, so it could be done, but their lists would have to be read, and a write does not block.
+- **A changed copy that replaces nothing has only what it was given,** though the records nested in it keep theirs. Nothing tells it from a new value.
+- **A nested record does not know which client read it.** If its rest has no handles, it goes along even to another cluster.

@@ -254,7 +254,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [jammed-moves](jammed-moves.md) | on a narrow link, migrations were repeated faster than it could carry them | fixed |
 | [old-program](old-program.md) | an older program's write erased the fields that a newer one had added | fixed |
 | [old-program-merge](old-program-merge.md) | an older program's write could still erase added fields, or store what it had not been given | fixed |
-| [older-copy](older-copy.md) | a record that an older program reads, and stores somewhere else, lacks what a newer one had added | **open** |
+| [older-copy](older-copy.md) | a record that an older program reads, and stores somewhere else, lacked what a newer one had added | fixed |
 | [search-of-a-deleted-map](search-of-a-deleted-map.md) | a search of a deleted map could blame its index, and not say that the map was gone | fixed |
 | [set-of-a-new-object](set-of-a-new-object.md) | a transaction could not set a field of its own new object, if the type might have several numbers | fixed |
 | [racing-declarations](racing-declarations.md) | after a loss, programs that declared together failed or were late, and a rejoin needed the roots' shard | fixed |

@@ -2,8 +2,9 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.roots.RootSet;
 import java.lang.ref.PhantomReference;
+import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -12,30 +13,27 @@ import java.util.function.Consumer;
  * would outlive the client, and would keep all of it reachable for as long as one handle had yet to be dropped.
  */
 final class DroppedHandles {
-    private final ReferenceQueue<HandleOwner> dropped = new ReferenceQueue<>();
+    private final ReferenceQueue<Object> dropped = new ReferenceQueue<>();
 
-    /** The JVM reports only to references that are themselves reachable. */
-    private final Set<Watched> watched = ConcurrentHashMap.newKeySet();
-
-    private static final class Watched extends PhantomReference<HandleOwner> {
-        final RootSet rootSet;
-
-        Watched(HandleOwner owner, ReferenceQueue<HandleOwner> dropped) {
-            super(owner, dropped);
-            rootSet = owner.rootSet;
-        }
-    }
+    /** The JVM reports only to references that are themselves reachable. Each has a handle's root set, or what is kept for a holder. */
+    private final Map<Reference<?>, Object> watched = new ConcurrentHashMap<>();
 
     /** From any thread. */
     void watch(HandleOwner owner) {
-        watched.add(new Watched(owner, dropped));
+        keepFor(owner, owner.rootSet);
+    }
+
+    /** From any thread. */
+    void keepFor(Object holder, Object kept) {
+        watched.put(new PhantomReference<>(holder, dropped), kept);
     }
 
     /** Gives what they held, for up to so many. */
     void take(int most, Consumer<RootSet> release) {
-        for (int left = most; left > 0 && dropped.poll() instanceof Watched handle; left--) {
-            watched.remove(handle);
-            release.accept(handle.rootSet);
+        for (int left = most; left > 0; left--) {
+            Reference<?> gone = dropped.poll();
+            if (gone == null) return;
+            if (watched.remove(gone) instanceof RootSet rootSet) release.accept(rootSet);
         }
     }
 }

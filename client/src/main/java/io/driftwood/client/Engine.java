@@ -192,6 +192,10 @@ final class Engine implements Actor {
         if (ownLoop != null) droppedHandles.watch(owner);
     }
 
+    void keepFor(Object holder, Object kept) {
+        droppedHandles.keepFor(holder, kept);
+    }
+
     /** Throws unless the handle is open, names an object, and is this client's. */
     void checkOwns(Ref handle) {
         handle.owner.checkOpen();

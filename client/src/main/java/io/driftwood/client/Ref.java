@@ -38,6 +38,14 @@ public final class Ref {
         return !owner.isClosed();
     }
 
+    /**
+     * For the typed layer: this handle's client keeps something reachable until the JVM has dropped its holder, or the client itself. What is
+     * kept must not lead to the holder.
+     */
+    public void keepInClient(Object holder, Object kept) {
+        owner.engine.keepFor(holder, kept);
+    }
+
     /** Whether it is for an object of a transaction or batch that has not committed. */
     public boolean isPending() {
         return id == Refs.NULL || Refs.isName(id);

@@ -22,7 +22,7 @@ import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -359,7 +360,6 @@ class OlderWritersTest {
     }
 
     @Test
-    @KnownBug("older-copy")
     void aMessageThatIsPassedOnKeepsItsAddedFields() throws InterruptedException {
         Ref in = now.raw().openChannel(Place.anywhere(), 1);
         Ref out = now.raw().openChannel(Place.anywhere(), 1);
@@ -369,7 +369,165 @@ class OlderWritersTest {
     }
 
     @Test
-    void itDoesIfItIsPassedOnAsADraft() throws InterruptedException {
+    void soDoesOneThatAScopeReceivesOrLeases() throws InterruptedException {
+        Ref in = now.raw().openChannel(Place.anywhere(), 1);
+        Ref out = now.raw().openChannel(Place.anywhere(), 1);
+        now.send(in, cargo(5));
+        old.send(out, old.receive(in, Old.Cargo.class, WAIT).orElseThrow());
+        assertEquals(Optional.of(cargo(5)), now.receive(out, New.Cargo.class, WAIT));
+
+        now.send(in, trip(1));
+        var lease = old.lease(in, Old.Trip.class, WAIT, WAIT).orElseThrow();
+        old.update(tx -> {
+            tx.acknowledge(lease);
+            tx.send(out, lease.message());
+        });
+        assertEquals(Optional.of(trip(1)), now.receive(out, New.Trip.class, WAIT));
+    }
+
+    @Test
+    void aValueThatMovesToAnotherKeyOrAListKeepsItsOwnAddedFields() {
+        try (var map = HeapMap.create(newer, String.class, New.Cargo.class);
+                var oldMap = HeapMap.open(older, map.ref(), String.class, Old.Cargo.class);
+                var list = HeapList.create(newer, New.Cargo.class);
+                var oldList = HeapList.open(older, list.ref(), Old.Cargo.class)) {
+            New.Cargo other = new New.Cargo(5, "", requireNonNull(oslo.permit()), List.of(), 9);
+            map.put(now, "a", cargo(5));
+            map.put(now, "taken", other);
+            map.put(now, "taken too", other);
+            old.update(tx -> {
+                Old.Cargo moved = requireNonNull(oldMap.get(tx, "a"));
+                oldMap.remove(tx, "a");
+                oldMap.put(tx, "b", moved);
+                oldMap.put(tx, "taken", moved);
+                oldList.add(tx, moved);
+            });
+            Old.Cargo read = requireNonNull(oldMap.get(old, "b"));
+            oldMap.put(old, "c", read);
+            oldMap.put(old, "taken too", read);
+            oldList.add(old, read);
+            for (String key : List.of("b", "c", "taken", "taken too")) assertEquals(cargo(5), map.get(now, key));
+            for (int i = 0; i < 2; i++) assertEquals(cargo(5), list.get(now, i));
+
+            oldMap.put(old, "equal", new Old.Cargo(5));
+            assertEquals("", requireNonNull(map.get(now, "equal")).hazard());
+        }
+    }
+
+    @Test
+    void everyWayToMakeAnObjectOfARecordThatWasReadKeepsTheRest() {
+        checkCopies(New.Cargo.class, cargo(5), Old.Cargo.class);
+        checkCopies(New.Trip.class, trip(1), Old.Trip.class);
+        checkCopies(New.Trip.class, new New.Trip(hull, List.of(hull, hull), Map.of(), Set.of(), 0, 1), Old.Trip.class);
+        checkCopies(New.Job.class, new New.Job(Optional.of(new New.Booked(1, "Ann"))), Old.Job.class);
+    }
+
+    private <N extends Record, O extends Record> void checkCopies(Class<N> type, N value, Class<O> oldType) {
+        Handle<O> original = now.allocate(type, value).as(oldType);
+        List<Function<O, Handle<O>>> ways = List.of(
+                read -> old.allocate(oldType, read),
+                read -> old.transact(tx -> tx.create(read)),
+                read -> old.transact(tx -> tx.create(tx.get(tx.create(read)))),
+                read -> old.transact(tx -> tx.createInPlaceOf(original, read)),
+                read -> old.transact(tx -> {
+                    Handle<O> declared = tx.declare(oldType);
+                    tx.define(declared, read);
+                    return declared;
+                }));
+        for (var way : ways)
+            assertEquals(value, now.get(way.apply(old.get(original)).as(type)));
+    }
+
+    @Test
+    void aNestedRecordKeepsItsAddedFieldsInAnotherFieldOrHolder() {
+        Handle<New.Trip> trip = now.allocate(New.Trip.class, trip(1));
+        Handle<Old.Trip> same = trip.as(Old.Trip.class);
+        Old.Stop read = old.get(same).stops().get(1);
+        old.set(same, Old.Trip.FIRST, read);
+        assertEquals(oslo, now.get(trip).first());
+
+        Handle<Old.Trip> made = old.allocate(
+                Old.Trip.class,
+                new Old.Trip(new Old.Stop("Kiel"), List.of(read), Map.of("k", read), Set.of(read), 0, 2));
+        old.update(tx -> {
+            tx.set(made, Old.Trip.FIRST, read);
+            tx.set(made, Old.Trip.FIRST, new Old.Stop("Riga"));
+        });
+        assertEquals(
+                new New.Trip(new New.Stop("Riga", oslo.permit()), List.of(oslo), Map.of("k", oslo), Set.of(oslo), 0, 2),
+                now.get(made.as(New.Trip.class)));
+    }
+
+    @Test
+    void elementsThatLookAlikeEachKeepTheirOwnAddedFields() {
+        New.Stop twin = new New.Stop("Hull", oslo.permit());
+        Handle<New.Trip> trip =
+                now.allocate(New.Trip.class, new New.Trip(hull, List.of(hull, twin), Map.of(), Set.of(), 0, 1));
+        Handle<Old.Trip> same = trip.as(Old.Trip.class);
+        old.set(same, Old.Trip.STOPS, old.get(same).stops().reversed());
+        assertEquals(List.of(twin, hull), now.get(trip).stops());
+        old.set(same, Old.Trip.STOPS, List.of(old.get(same).stops().get(1), new Old.Stop("Hull")));
+        assertEquals(List.of(hull, twin), now.get(trip).stops());
+    }
+
+    @Test
+    void aCopyThatCannotKeepTheRestIsRefused() {
+        Handle<Old.Cargo> cargo = now.allocate(New.Cargo.class, cargo(5)).as(Old.Cargo.class);
+        Handle<Old.Trip> trip = now.allocate(New.Trip.class, trip(1)).as(Old.Trip.class);
+        Old.Cargo ofClosedScope;
+        Old.Stop nestedOfClosedScope;
+        try (TypedScope brief = older.scope()) {
+            ofClosedScope = brief.get(cargo);
+            nestedOfClosedScope = brief.get(trip).stops().get(1);
+        }
+        assertRefused("Read it again", () -> old.allocate(Old.Cargo.class, ofClosedScope));
+        assertRefused("Read it again", () -> old.set(trip, Old.Trip.FIRST, nestedOfClosedScope));
+        assertRefused(
+                "Keep it nested",
+                () -> old.allocate(Old.Stop.class, old.get(trip).first()));
+        Old.Stop object = old.get(now.allocate(New.Stop.class, oslo).as(Old.Stop.class));
+        assertRefused("Store its handle", () -> old.set(trip, Old.Trip.FIRST, object));
+        assertEquals(trip(1), now.get(trip.as(New.Trip.class)));
+
+        Set<New.Stop> twins = Set.of(hull, new New.Stop("Hull", oslo.permit()));
+        Handle<New.Trip> crowded = now.allocate(New.Trip.class, new New.Trip(hull, List.of(), Map.of(), twins, 0, 1));
+        assertRefused("differ only", () -> old.allocate(Old.Trip.class, old.get(crowded.as(Old.Trip.class))));
+    }
+
+    private static void assertRefused(String advice, Runnable write) {
+        String message = String.valueOf(
+                assertThrows(WrongTypeException.class, write::run).getMessage());
+        assertTrue(message.contains(advice), message);
+    }
+
+    @Test
+    void aRestWithoutHandlesOutlastsItsScope() {
+        New.Crate crate = new New.Crate("Ann", "S-1");
+        Old.Crate read;
+        try (TypedScope brief = older.scope()) {
+            read = brief.get(now.allocate(New.Crate.class, crate).as(Old.Crate.class));
+        }
+        assertEquals(crate, now.get(old.allocate(Old.Crate.class, read).as(New.Crate.class)));
+    }
+
+    @Test
+    void theRestLastsAsLongAsItsRecordAndNoLonger() throws InterruptedException {
+        Handle<Old.Trip> trip = now.allocate(New.Trip.class, trip(1)).as(Old.Trip.class);
+        Old.Trip kept = old.get(trip);
+        New.Label label = new New.Label(new byte[0], permit, "fragile");
+        Handle<Old.Parcel> parcel =
+                now.allocate(New.Parcel.class, new New.Parcel(label, List.of())).as(Old.Parcel.class);
+        var handleInOrigin =
+                new WeakReference<>(requireNonNull(old.get(parcel).label().by()).ref());
+        for (long end = System.nanoTime() + WAIT.toNanos(); !handleInOrigin.refersTo(null); Thread.sleep(50)) {
+            assertTrue(System.nanoTime() < end, "a record that has gone still keeps its handles");
+            System.gc();
+        }
+        assertEquals(trip(1), now.get(old.allocate(Old.Trip.class, kept).as(New.Trip.class)));
+    }
+
+    @Test
+    void aMessageCanBePassedOnAsADraft() throws InterruptedException {
         Ref in = now.raw().openChannel(Place.anywhere(), 1);
         Ref out = now.raw().openChannel(Place.anywhere(), 1);
         now.send(in, cargo(5));

@@ -1,11 +1,13 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +47,7 @@ final class RecordLayout {
     private final int refCount;
     private final int longCount;
     private final int bytesCount;
+    private final AddedFields.Known known;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
 
@@ -68,6 +71,7 @@ final class RecordLayout {
         refCount = rowLength(places, Component::refField);
         longCount = rowLength(places, Component::longField);
         bytesCount = rowLength(places, Component::bytesField);
+        known = new AddedFields.Known(refCount, longCount, bytesCount);
         decoder = buildDecoder();
         encoder = buildEncoder();
     }
@@ -103,42 +107,91 @@ final class RecordLayout {
         return all;
     }
 
-    Object decode(View view, Lists lists) {
+    /** If the object has more than the record has a place for, the record's {@link Origin} is remembered. */
+    Object decode(View view, Lists lists, Driftwood heap) {
+        long stamp = Origins.stamp();
+        Object record;
         try {
-            return decoder.invokeExact(view, lists);
+            record = decoder.invokeExact(view, lists);
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
         }
+        shape.origins.sweep();
+        boolean hasAdded = hasAddedFields(view);
+        if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
+            AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
+            shape.origins.remember(
+                    record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
+        }
+        return record;
     }
 
-    /** The record as a new object of this type number, with its lists as parts. */
-    Draft draft(Object value, int number) {
-        Draft draft = Draft.of(number, refCount, longCount, bytesCount);
-        store(value, new DraftSink(draft));
+    private List<?> componentsWithMore(View view, Lists lists) {
+        @Nullable Object[] components = new Object[shape.declarations.size()];
+        for (Slot slot : mergedSlots)
+            if (slot.hasMoreIn(view, Structure.Nulls.COUNT))
+                components[slot.member().position()] =
+                        slot.plainIn(view, index -> lists.element(view, slot.refField(), index));
+        return Arrays.asList(components);
+    }
+
+    /** The record as a new object of this type number, with its lists as parts, and whatever more it was read with. */
+    Draft draft(Object value, int number, Driftwood heap) {
+        Origin origin = originOf(value, heap);
+        AddedFields added = origin == null ? null : origin.added();
+        return fill(
+                added == null ? Draft.of(number, refCount, longCount, bytesCount) : added.draft(known), value, origin);
+    }
+
+    /** The same, with the fields that a newer program has added to an object of this type, unless the record was read with its own. */
+    Draft draftOver(View old, Object value, Driftwood heap) {
+        Origin origin = originOf(value, heap);
+        AddedFields added = AddedFields.of(old, known);
+        AddedFields own = origin == null ? null : origin.added();
+        if (origin != null && own != null) {
+            if (own.type() != old.type())
+                throw origin.refusal("the value that it replaces is of another declaration. Remove that first");
+            added = own.over(added);
+        }
+        return fill(added.draft(known), value, origin);
+    }
+
+    private @Nullable Origin originOf(Object value, Driftwood heap) {
+        Origin origin = shape.origins.of(value);
+        if (origin != null) origin.checkFitsObject(heap, shape.declarations.size());
+        return origin;
+    }
+
+    private Draft fill(Draft draft, Object value, @Nullable Origin origin) {
+        DraftSink sink = new DraftSink(draft);
+        store(value, sink);
+        if (origin != null) for (Slot slot : mergedSlots) slot.storePlain(plainOf(slot, value), sink);
         return isImmutable ? draft.immutable() : draft;
     }
 
-    /** The same, with the fields that a newer program has added to an object of this type. */
-    Draft draftOver(View old, Object value) {
-        Draft draft = Draft.of(
-                old.type(),
-                Math.max(refCount, old.refCount()),
-                Math.max(longCount, old.longCount()),
-                Math.max(bytesCount, old.bytesCount()));
-        for (int field = refCount; field < old.refCount(); field++) draft.setRef(field, old.getRef(field));
-        for (int field = longCount; field < old.longCount(); field++) draft.setLong(field, old.getLong(field));
-        for (int field = bytesCount; field < old.bytesCount(); field++) draft.setBytes(field, old.getBytes(field));
-        store(value, new DraftSink(draft));
-        return isImmutable ? draft.immutable() : draft;
+    /** A merged component of a record, with whatever more it was read with. */
+    @Nullable
+    Object plainOf(Slot slot, Object value) {
+        Object flattened = slot.flatten(slot.member().valueIn(value));
+        Origin origin = shape.origins.of(value);
+        int at = slot.member().position();
+        if (origin == null || at >= origin.components().size()) return flattened;
+        return slot.merge(origin.components().get(at), flattened);
     }
 
-    /** Whether an object of this type has anything that its record would not show. An empty field is the same as none. */
+    /** Whether an object of this type has anything that its record would not show. */
     boolean hasMoreIn(View object, Structure.Nulls nulls) {
+        if (hasAddedFields(object)) return true;
+        for (Slot slot : mergedSlots) if (slot.hasMoreIn(object, nulls)) return true;
+        return false;
+    }
+
+    /** An empty field is the same as none. */
+    private boolean hasAddedFields(View object) {
         for (int field = refCount; field < object.refCount(); field++) if (!object.isNull(field)) return true;
         for (int field = longCount; field < object.longCount(); field++) if (object.getLong(field) != 0) return true;
         for (int field = bytesCount; field < object.bytesCount(); field++)
             if (object.getBuffer(field).hasRemaining()) return true;
-        for (Slot slot : mergedSlots) if (slot.hasMoreIn(object, nulls)) return true;
         return false;
     }
 

@@ -35,6 +35,11 @@ final class RecordShape {
     final List<String> declarations = new ArrayList<>();
 
     final MethodHandle constructor;
+    final Origins origins = new Origins();
+
+    private final Class<?> type;
+    private final boolean mayReadRounded;
+    private final boolean hasStructure;
 
     /**
      * @param label such as {@code Port.berths}
@@ -60,7 +65,14 @@ final class RecordShape {
             };
         }
 
+        boolean mayReadRounded() {
+            String declared = type.declaration();
+            return declared.contains("float") || declared.contains("Float") || declared.contains("BigInteger");
+        }
+
         RuntimeException cannotStore(RuntimeException cause) {
+            if (cause instanceof WrongTypeException)
+                return explain(new WrongTypeException(label + " cannot be written: " + reason(cause)), cause);
             return explain(new BadArgumentException(label + " cannot be stored: " + reason(cause)), cause);
         }
 
@@ -117,6 +129,9 @@ final class RecordShape {
                 members.stream().map(Member::javaType).toArray(Class<?>[]::new));
         canonical.setAccessible(true);
         constructor = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
+        this.type = type;
+        mayReadRounded = members.stream().anyMatch(Member::mayReadRounded);
+        hasStructure = members.stream().anyMatch(member -> member.type.structure() != Structure.Plain.VALUE);
     }
 
     private void takeRetired(List<Retired> retired) {
@@ -138,8 +153,8 @@ final class RecordShape {
         declarations.add(type.declaration() + " " + nameOf(component, component.getName()));
     }
 
-    /** A record inside another is a list of its components' plain values, by position. */
-    List<@Nullable Object> flatten(Object record, int depth) {
+    /** A record inside another is a list of its components' plain values, by position, and then whatever more it was read with. */
+    List<?> flatten(Object record, int depth) {
         @Nullable Object[] plain = new Object[declarations.size()];
         for (Member member : members) {
             try {
@@ -148,11 +163,29 @@ final class RecordShape {
                 throw member.cannotStore(e);
             }
         }
-        return Arrays.asList(plain);
+        Origin origin = origins.of(record);
+        if (origin == null) return Arrays.asList(plain);
+        origin.checkFitsNested();
+        return (List<?>) new Structure.Components(type).mergeWithMore(origin.components(), Arrays.asList(plain));
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
     Object restore(List<?> plain) {
+        long stamp = Origins.stamp();
+        Object record = construct(plain);
+        origins.sweep();
+        if (plain.size() > declarations.size()
+                || (mayHaveMoreInside(stamp) && new Structure.Components(type).hasMore(plain, Structure.Nulls.COUNT)))
+            origins.remember(record, new Origin(type, plain, null, null));
+        return record;
+    }
+
+    /** Spares most reads the search. It takes the {@link Origins#stamp} from before the components were read. */
+    boolean mayHaveMoreInside(long stamp) {
+        return mayReadRounded || (hasStructure && stamp != Origins.stamp());
+    }
+
+    private Object construct(List<?> plain) {
         List<@Nullable Object> values = new ArrayList<>(members.size());
         for (Member member : members) {
             try {

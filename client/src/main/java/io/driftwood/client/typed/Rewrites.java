@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
@@ -102,7 +103,9 @@ final class Rewrites implements Deferred {
                 if (waiting.get(target) != writes) return;
                 Object merged = stored;
                 for (Object written : writes.written) merged = target.slot.merge(merged, written);
-                if (stored != null) target.slot.storePlain(merged, new Writes(tx, target.object));
+                // An earlier write may have brought more along than the last has.
+                if (stored != null || target.slot.hasMore(merged))
+                    target.slot.storePlain(merged, new Writes(tx, target.object));
                 // Only now, so that a refusal which the body catches is met again at its end.
                 waiting.remove(target);
             }
@@ -111,7 +114,7 @@ final class Rewrites implements Deferred {
 
     /** The fields of an object that is to take another's place, or null if there is nothing to keep. Only otherwise does it block. */
     @Nullable
-    Draft replacing(View read, Object value) {
+    Draft replacing(View read, Object value, Driftwood heap) {
         View old = isWaitingFor(read.ref()) ? afterMerges(read.ref()) : read;
         RecordLayout layout = RecordLayout.of(value.getClass());
         RecordLayout oldLayout = layouts.apply(old);
@@ -122,11 +125,11 @@ final class Rewrites implements Deferred {
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
 
-        Draft draft = layout.draftOver(old, value);
+        Draft draft = layout.draftOver(old, value, heap);
         for (Slot slot : layout.mergedSlots) {
             Object stored = await(storedIn(old, slot));
             if (stored == null) continue;
-            Object merged = slot.merge(stored, slot.flatten(slot.member().valueIn(value)));
+            Object merged = slot.merge(stored, layout.plainOf(slot, value));
             slot.storePlain(merged, new RecordLayout.DraftSink(draft));
         }
         return draft;

@@ -108,10 +108,10 @@ public final class Schema {
         return heap.watch(tx -> query.apply(new TypedTransaction(this, tx)));
     }
 
-    /** A record as the untyped calls take it. */
+    /** A record as the untyped calls take it. If it was read with more than it has a place for, the draft has that too. */
     public Draft encode(Object value) {
         RecordLayout layout = RecordLayout.of(value.getClass());
-        return layout.draft(value, number(layout));
+        return layout.draft(value, number(layout), heap);
     }
 
     /**
@@ -130,7 +130,8 @@ public final class Schema {
     <T> T decode(View view, Lists lists, Class<T> expected) {
         TypeNumbers known = numbers.currentFor(view.type());
         RecordLayout layout = known.layoutOf(view.type());
-        if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
+        if (layout != null && expected.isAssignableFrom(layout.type))
+            return expected.cast(layout.decode(view, lists, heap));
         checkIsNotShort(known, view);
         TypeRegistry.Entry entry = known.entryOf(view.type());
         boolean isLost = entry == null

@@ -59,8 +59,7 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
 
     /** Whether a program that has widened it can store other fields than this one would, for a value that reads the same here. */
     boolean mayReadRounded() {
-        String type = member.type().declaration();
-        return type.contains("float") || type.contains("Float") || type.contains("BigInteger");
+        return member.mayReadRounded();
     }
 
     void store(@Nullable Object value, Sink sink) {
@@ -89,6 +88,10 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         } catch (RuntimeException e) {
             throw member.cannotRead(e);
         }
+    }
+
+    boolean hasMore(@Nullable Object plain) {
+        return member.type().structure().hasMore(plain, Structure.Nulls.COUNT);
     }
 
     /** @param refs gives what an index into {@link #listIn} stands for */

@@ -5,6 +5,7 @@ import io.driftwood.client.WrongTypeException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A number that the writer has left as it read it keeps its digits.
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
+ *   <li>What is written may have more of its own, from its {@link Origin}. That takes the place of what was stored.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
  * </ol>
@@ -143,7 +145,7 @@ sealed interface Structure {
                 if (at < components.size())
                     merged.set(at, member.type().structure().merge(components.get(at), merged.get(at)));
             }
-            merged.addAll(unknownIn(components));
+            merged.addAll(components.subList(Math.min(merged.size(), components.size()), components.size()));
             return merged;
         }
     }
@@ -214,23 +216,36 @@ sealed interface Structure {
             List<?> old = (List<?>) stored;
             Map<Likeness, Lookalikes> byKey = new LinkedHashMap<>();
             for (int i = 0; i < old.size(); i += width())
-                byKey.computeIfAbsent(Likeness.of(keys.asKnownOrNull(old.get(i))), key -> new Lookalikes())
+                byKey.computeIfAbsent(lookOf(old.get(i)), key -> new Lookalikes())
                         .entries
                         .add(i);
             List<@Nullable Object> merged = new ArrayList<>((List<?>) written);
-            boolean hasNew = false;
+            // One that was written whole is the very entry that it equals, and not the first that looks like it.
+            List<Integer> others = new ArrayList<>();
             for (int i = 0; i < merged.size(); i += width()) {
-                Lookalikes same = byKey.get(Likeness.of(merged.get(i)));
-                if (same == null || same.kept == same.entries.size()) {
-                    hasNew = true;
-                    continue;
-                }
-                int was = same.entries.get(same.kept++);
-                for (int part = 0; part < width(); part++)
-                    merged.set(i + part, at(part).merge(old.get(was + part), merged.get(i + part)));
+                Object key = merged.get(i);
+                Lookalikes same = keys.hasMore(key, Nulls.COUNT) ? byKey.get(lookOf(key)) : null;
+                if (same != null && same.bringForward(old, Likeness.of(key))) mergeNext(old, same, merged, i);
+                else others.add(i);
+            }
+            boolean hasNew = false;
+            for (int i : others) {
+                Lookalikes same = byKey.get(lookOf(merged.get(i)));
+                if (same == null || same.kept == same.entries.size()) hasNew = true;
+                else mergeNext(old, same, merged, i);
             }
             for (Lookalikes same : byKey.values()) checkWhatGoes(old, same, hasNew);
             return merged;
+        }
+
+        private Likeness lookOf(@Nullable Object key) {
+            return Likeness.of(keys.asKnownOrNull(key));
+        }
+
+        private void mergeNext(List<?> old, Lookalikes same, List<@Nullable Object> merged, int entry) {
+            int was = same.entries.get(same.kept++);
+            for (int part = 0; part < width(); part++)
+                merged.set(entry + part, at(part).merge(old.get(was + part), merged.get(entry + part)));
         }
 
         private void checkWhatGoes(List<?> old, Lookalikes same, boolean hasNew) {
@@ -252,6 +267,16 @@ sealed interface Structure {
         private static final class Lookalikes {
             final List<Integer> entries = new ArrayList<>();
             int kept;
+
+            /** Makes the entry with this very key the next to be kept, if one is left. */
+            boolean bringForward(List<?> stored, Likeness key) {
+                for (int i = kept; i < entries.size(); i++) {
+                    if (!Likeness.of(stored.get(entries.get(i))).equals(key)) continue;
+                    Collections.rotate(entries.subList(kept, i + 1), 1);
+                    return true;
+                }
+                return false;
+            }
         }
 
         /** A number that is replaced as a whole loses nothing, since the writer has given another. */

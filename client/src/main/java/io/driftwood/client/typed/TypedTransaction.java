@@ -88,8 +88,8 @@ public final class TypedTransaction implements Context {
     }
 
     /**
-     * Makes a changed copy of an object. Unlike {@link #create}, it keeps what a newer program has stored there, and this one's record
-     * has no place for. It blocks, unless the object is mutable and has been read.
+     * Makes a changed copy of an object. Unlike {@link #create}, it gives a new record what a newer program has stored there, and this
+     * one has no place for. It blocks, unless the object is mutable and has been read.
      *
      * @throws io.driftwood.client.WrongTypeException if that cannot be kept
      */
@@ -99,7 +99,7 @@ public final class TypedTransaction implements Context {
 
     /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
     public Draft encodeInPlaceOf(View old, Object value) {
-        Draft merged = rewrites().replacing(old, value);
+        Draft merged = rewrites().replacing(old, value, schema.heap());
         return merged != null ? merged : schema.encode(value);
     }
 

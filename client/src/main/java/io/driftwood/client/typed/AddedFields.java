@@ -1,0 +1,48 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of each row of an object's fields, beyond those that its record has.
+ *
+ * @param type the object's type number, under which a newer program has declared them
+ */
+record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<byte[]> bytes) {
+    /** How many fields of each row the record has. */
+    record Known(int refCount, int longCount, int bytesCount) {}
+
+    static AddedFields of(View object, Known known) {
+        AddedFields added = new AddedFields(object.type(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (int field = known.refCount; field < object.refCount(); field++) added.refs.add(object.getRef(field));
+        for (int field = known.longCount; field < object.longCount(); field++) added.longs.add(object.getLong(field));
+        for (int field = known.bytesCount; field < object.bytesCount(); field++)
+            added.bytes.add(object.getBytes(field));
+        return added;
+    }
+
+    /** These, and then those of the other that come after them. */
+    AddedFields over(AddedFields old) {
+        return new AddedFields(type, over(refs, old.refs), over(longs, old.longs), over(bytes, old.bytes));
+    }
+
+    private static <T extends @Nullable Object> List<T> over(List<T> row, List<T> old) {
+        List<T> both = new ArrayList<>(row);
+        if (old.size() > row.size()) both.addAll(old.subList(row.size(), old.size()));
+        return both;
+    }
+
+    /** An object that has these, and the record's own fields empty. */
+    Draft draft(Known known) {
+        Draft draft = Draft.of(
+                type, known.refCount + refs.size(), known.longCount + longs.size(), known.bytesCount + bytes.size());
+        for (int i = 0; i < refs.size(); i++) draft.setRef(known.refCount + i, refs.get(i));
+        for (int i = 0; i < longs.size(); i++) draft.setLong(known.longCount + i, longs.get(i));
+        for (int i = 0; i < bytes.size(); i++) draft.setBytes(known.bytesCount + i, bytes.get(i));
+        return draft;
+    }
+}
