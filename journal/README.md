@@ -112,6 +112,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [The simulator](simulator.md) | Run production code in virtual time, with faults aimed at messages | All 25 planted bugs are caught within 1,425 seeds |
 | [Collections under the simulator](simulated-collections.md) | Run blocking callers on threads, one at a time, and judge all their calls against one model | It catches all 12 planted bugs, and found three real ones |
+| [Loose ends of the new contracts](loose-ends.md) | Record the failures that were seen and not mended | 3 seeds of 4,000, and four other leads |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
 | [Checking leases independently](checking-leases.md) | Judge jobs by a logbook that each transaction signs, and let no repeat excuse itself | 100,000 jobs took effect once under faults; reading the code found what no run did |

@@ -1,0 +1,21 @@
+# Loose ends of the new contracts
+
+**Decision.** These failures were seen after leases, salvage, founding and conversion came in, and are not mended. None has a test that is expected to fail, since a seed
+gives another run once any schedule changes. Replay them at the commit that is named. Each needs to be traced, and then a fix, or a file in [bugs/](bugs/README.md).
+
+## Three seeds of 4,000, at `42db0915`
+
+| seed | it says | what is known |
+|---|---|---|
+| 5100985 | a committed entry was lost | After a salvage on n4 and n5, n1 applies another first entry of shard 1. But n1 was left out, and leads a directory of its own in the same term as n4 does. So `ShadowShards` seems to be comparing two clusters. That is from reading the trace, and is not proved |
+| 5100300 | `NoSuchElementException` | `FoundingScene.audit` finds no member of the directory that is at the open phase, just after a founding on an interrupted one. A node of the earlier founding was still running, so the scene may have taken its map. The exception is in the check |
+| 5102323 | boundaries keep breaking in a clean outage | Not traced. It delays collection, and frees nothing. A new kind of contact with an absent party (Q3), such as the release of a lease, would explain it |
+
+## Other leads
+
+- **`SlowClusterTest.aProgramThatOnlyWritesToSlowDisksComesOutOfAnOverload`** failed for a while, with disks that were slow from the start, and passed again with no fix once other changes had moved the schedule.
+  So the client's guess at an overload fails for some schedules, as in [shared-overload](bugs/shared-overload.md). Credit from the nodes is to replace that guess.
+- **Waits beside a paused node on a slow network** break the outside check's B7 and G7, as they do at `8f28e373` ([the runs](../results/outside.md#with-leases)). One run of torture broke promise 7 too, with a replan that waited 2,019 ms on a crowded disk. Neither was traced.
+- **A backup of format 3 that mixes two stops** is refused only in some mixtures, since that release recorded too little. The rule in `CopyChoice` has not been tried on the directory's log, where it should catch more.
+- **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
+  The outside check has no step for it, and stops there. It bears on the log's next design: the fewer power cuts that leave an end in doubt, the better.
