@@ -48,7 +48,7 @@ class BusyCommitTest {
     }
 
     @Test
-    void itWritesRemoteObjectsFirstUnlessItSendsAMessage() {
+    void theHomeDeliversItsRemoteObjects() {
         AsyncScope heap = connect();
         Ref cell = await(heap.allocate(Place.onShard(HOME), Draft.of(0, 1, 1, 0)));
         Ref channel = await(heap.openChannel(Place.onShard(HOME), 8));
@@ -61,7 +61,7 @@ class BusyCommitTest {
         }
         world.runUntil(() -> false, 50 * MS);
 
-        assertEquals(7, afterCommit(heap, (tx, remote) -> tx.setRef(cell, 0, remote)));
+        assertEquals(0, afterCommit(heap, (tx, remote) -> tx.setRef(cell, 0, remote)));
         assertEquals(
                 0, afterCommit(heap, (tx, remote) -> tx.send(channel, Draft.of().refs(remote))));
     }

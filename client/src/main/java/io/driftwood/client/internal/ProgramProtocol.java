@@ -122,7 +122,7 @@ public final class ProgramProtocol implements Actor {
         admin = new AdminClient(loop, encoder, maps);
 
         pools = new BlankPools(loop, dispatcher, roots);
-        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
+        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, this::id);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);

@@ -98,11 +98,6 @@ public final class ShardSessions {
                 + " is now of another cluster. If the program's own was replaced or restored, connect anew";
     }
 
-    /** Whether one more request would seldom cost a packet. */
-    public boolean sharePackets() {
-        return inFlight.sharePackets(byShard.all().size());
-    }
-
     /** Opens one if need be. */
     public ShardSession get(int shard) {
         ShardSession session = find(shard);

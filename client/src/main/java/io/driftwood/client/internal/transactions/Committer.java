@@ -14,7 +14,6 @@ import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
-import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.Contention.Contender;
 import io.driftwood.wire.Limit;
@@ -25,7 +24,6 @@ import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,6 @@ public final class Committer {
     private final ForwardingCache forwarding;
     private final ProgramRoots roots;
     private final BlankPools pools;
-    private final IntPredicate postingPays;
     private final IntSupplier program;
     private long lastNumber;
 
@@ -67,7 +64,6 @@ public final class Committer {
             ForwardingCache forwarding,
             ProgramRoots roots,
             BlankPools pools,
-            ShardSessions sessions,
             IntSupplier program) {
         this.program = program;
         this.loop = loop;
@@ -76,9 +72,6 @@ public final class Committer {
         this.forwarding = forwarding;
         this.roots = roots;
         this.pools = pools;
-        // A delivery saves a round, and costs a pass through a second log (journal/deliver-or-write-first.md).
-        postingPays =
-                home -> !sessions.sharePackets() || sessions.get(home).locator.isFar();
     }
 
     /**
@@ -158,9 +151,7 @@ public final class Committer {
 
         void start(boolean posting) {
             mayPost = posting;
-            // A message starts more work, which waits for every round of this.
-            IntPredicate postsAt = !mayPost ? home -> false : changes.sends() ? home -> true : postingPays;
-            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(postsAt);
+            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(home -> posting);
             if (wrong != null) failed(wrong);
             else if (plan.unplaced == null) pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
             else dispatcher.awaitPlace(plan.unplaced, deadlineNs, this::placed, this::failed);

@@ -15,19 +15,4 @@ class RequestsInFlightTest {
         inFlight.resolved(90);
         assertFalse(inFlight.isBusy());
     }
-
-    @Test
-    void theyShareFromTheRepliesUntilTheNextSending() {
-        inFlight.sent(100);
-        inFlight.resolved(100);
-        assertTrue(inFlight.sharePackets(4));
-        inFlight.sent(1);
-        assertFalse(inFlight.sharePackets(4));
-    }
-
-    @Test
-    void spreadOverManyShardsTheyShareNothing() {
-        inFlight.sent(100);
-        assertFalse(inFlight.sharePackets(100));
-    }
 }
