@@ -39,6 +39,7 @@ final class Watches {
 
     private static final int MAX_FORGOTTEN_PER_TURN = 1024;
     private static final int MAX_IDLE_BYTES = 4096;
+    private static final int REMAINDERS = 1024;
 
     private final Heap heap;
     private final ChannelQueues channels;
@@ -55,6 +56,8 @@ final class Watches {
     private long earliestAskedNs;
 
     private Map<Integer, Chain> bySlot = new HashMap<>();
+    /** How many chains there are for each remainder of a slot, so that a write to an unwatched object seldom boxes its slot. */
+    private final int[] chainsByRemainder = new int[REMAINDERS];
     /** The slots with chains that the entry being applied has touched. */
     private final IntArrayList changed = new IntArrayList();
 
@@ -179,7 +182,9 @@ final class Watches {
     private Waiter add(Name name, Link from, List<Condition> conditions) {
         Waiter waiter = new Waiter(name, from, conditions.size());
         for (Condition condition : conditions) {
-            Chain chain = bySlot.computeIfAbsent(Refs.slot(condition.object()), _ -> new Chain());
+            int slot = Refs.slot(condition.object());
+            Chain chain = bySlot.computeIfAbsent(slot, _ -> new Chain());
+            if (chain.first == null) chainsByRemainder[slot % REMAINDERS]++;
             Chained added = new Chained(waiter, condition);
             added.next = chain.first;
             if (chain.first != null) chain.first.previous = added;
@@ -207,14 +212,20 @@ final class Watches {
             if (gone.next != null) gone.next.previous = gone.previous;
             if (gone.previous != null) gone.previous.next = gone.next;
             else if (gone.next != null) Objects.requireNonNull(bySlot.get(slot)).first = gone.next;
-            else bySlot.remove(slot);
+            else dropChain(slot);
         }
         // W4: a write pays nothing while nobody waits.
         if (waiters.isEmpty()) heap.listenForChanges(null);
         return true;
     }
 
+    private void dropChain(int slot) {
+        bySlot.remove(slot);
+        chainsByRemainder[slot % REMAINDERS]--;
+    }
+
     private void changing(int slot) {
+        if (chainsByRemainder[slot % REMAINDERS] == 0) return;
         Chain chain = bySlot.get(slot);
         if (chain == null || chain.hasChanged) return;
         chain.hasChanged = true;
