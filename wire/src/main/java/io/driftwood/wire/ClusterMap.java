@@ -1,6 +1,8 @@
 package io.driftwood.wire;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,11 @@ public record ClusterMap(
         Ancestry ancestry) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
+
+    public ClusterMap {
+        nodes = nodes.stream().sorted(Comparator.comparingInt(NodeEntry::id)).toList();
+        shards = shards.stream().sorted(Comparator.comparingInt(ShardEntry::id)).toList();
+    }
 
     /** The map of a cluster that has never lost a node or a shard. */
     public ClusterMap(
@@ -122,7 +129,21 @@ public record ClusterMap(
     }
 
     public @Nullable NodeEntry node(int id) {
-        return nodes.stream().filter(node -> node.id == id).findFirst().orElse(null);
+        return find(nodes, NodeEntry::id, id);
+    }
+
+    private static <T> @Nullable T find(List<T> inOrder, ToIntFunction<T> idOf, int id) {
+        int low = 0;
+        int high = inOrder.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            T entry = inOrder.get(middle);
+            int found = idOf.applyAsInt(entry);
+            if (found == id) return entry;
+            if (found < id) low = middle + 1;
+            else high = middle;
+        }
+        return null;
     }
 
     public @Nullable NodeEntry nodeAt(String address) {
@@ -133,7 +154,7 @@ public record ClusterMap(
     }
 
     public @Nullable ShardEntry shard(int id) {
-        return shards.stream().filter(shard -> shard.id == id).findFirst().orElse(null);
+        return find(shards, ShardEntry::id, id);
     }
 
     /** Whether the shard is known to have been dropped before it opened. A higher id only means that this map is old. */
@@ -161,15 +182,7 @@ public record ClusterMap(
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
-                cluster,
-                version,
-                List.copyOf(next),
-                directoryGroup,
-                shards,
-                rootShard,
-                highest,
-                highestShard,
-                ancestry);
+                cluster, version, next, directoryGroup, shards, rootShard, highest, highestShard, ancestry);
     }
 
     public ClusterMap withDirectory(ShardEntry next) {
@@ -185,8 +198,7 @@ public record ClusterMap(
                         .mapToInt(ShardEntry::id)
                         .findFirst()
                         .orElse(0);
-        return new ClusterMap(
-                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, ancestry);
+        return new ClusterMap(cluster, version, nodes, directoryGroup, next, root, highestNode, highest, ancestry);
     }
 
     public void write(Writer out) {
