@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,10 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.threads.DroppedHandles;
+import io.driftwood.client.internal.threads.ListenerQueue;
+import io.driftwood.client.internal.threads.Mailbox;
+import io.driftwood.client.internal.threads.Waiters;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -189,7 +193,7 @@ final class Engine implements Actor {
     }
 
     void releaseWhenDropped(HandleOwner owner) {
-        if (ownLoop != null) droppedHandles.watch(owner);
+        if (ownLoop != null) droppedHandles.keepFor(owner, owner.rootSet);
     }
 
     void keepFor(Object holder, Object kept) {
@@ -204,6 +208,11 @@ final class Engine implements Actor {
         CallFailure expired = expiry != null ? expiry : handle.owner.engine.expiry;
         if (expired != null) throw new ExpiredException(expired.message(), false);
         throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
+    }
+
+    /** On the loop: whether the owner was closed before the present piece of work was posted. If not, its handles are still held. */
+    boolean isReleased(HandleOwner owner) {
+        return owner.rootSet.isReleased();
     }
 
     boolean isOnLoop() {

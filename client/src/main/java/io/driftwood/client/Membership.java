@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.threads.ExitHook;
+import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.LoopThread;
 import java.util.List;

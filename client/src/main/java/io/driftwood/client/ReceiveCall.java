@@ -5,6 +5,7 @@ import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.threads.Waiter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.rpc.RequestFrame;
 import io.driftwood.client.internal.rpc.SpanRecorder;
+import io.driftwood.client.internal.threads.ListenerQueue;
 import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.Outcome;
 import java.util.function.Consumer;

@@ -62,7 +62,7 @@ class ArchitectureTest {
 
     private static final Pattern PROTOCOL = Pattern.compile(
             "io\\.driftwood\\."
-                    + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|salvage|node|client\\.internal)\\..*");
+                    + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|salvage|node|client\\.internal(?!\\.threads))\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 
@@ -92,7 +92,7 @@ class ArchitectureTest {
     @Test
     void theClientsLayersUseOnlyThoseBeforeThem() {
         List<String> layers = Stream.of(
-                        "common", "routing", "rpc", "roots", "transactions", "channels", "watches", "lease")
+                        "common", "routing", "rpc", "roots", "transactions", "channels", "watches", "lease", "threads")
                 .map(layer -> "io.driftwood.client.internal." + layer)
                 .toList();
         for (int i = 1; i < layers.size(); i++) {

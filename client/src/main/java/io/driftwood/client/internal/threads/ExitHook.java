@@ -1,4 +1,4 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.threads;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Closes a client as the JVM exits. A program that only vanished would hold up full cycles for the whole of its lease (T3). */
-final class ExitHook {
+public final class ExitHook {
     private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
 
     /** For the loop to begin closing. It may be the very thread that is waiting to exit. */
@@ -22,7 +22,7 @@ final class ExitHook {
      * @param close gives a future that completes when the client has closed
      * @param nextTurn gives one that completes when its loop has done what was asked of it so far
      */
-    ExitHook(Supplier<CompletableFuture<?>> close, Supplier<CompletableFuture<?>> nextTurn) {
+    public ExitHook(Supplier<CompletableFuture<?>> close, Supplier<CompletableFuture<?>> nextTurn) {
         thread = new Thread(() -> await(close.get(), nextTurn.get()), "driftwood-exit");
     }
 
@@ -35,11 +35,11 @@ final class ExitHook {
         return Waiter.awaitAlone(future, TimeUnit.MILLISECONDS.toNanos(ms));
     }
 
-    void add() {
+    public void add() {
         unlessExiting(() -> Runtime.getRuntime().addShutdownHook(thread));
     }
 
-    void remove() {
+    public void remove() {
         unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(thread));
     }
 

@@ -1,4 +1,4 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.threads;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.transport.Spinner;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a call. So of those that a turn has answered it wakes only the first, and each wakes two more before it returns. A thread
  * that is alone may not sleep at all. See journal/blocking-calls.md.
  */
-final class Waiters {
+public final class Waiters {
     private static final int FAN_OUT = 2;
 
     /** The first of a long turn's answers need not wait for its end. */
@@ -50,7 +50,7 @@ final class Waiters {
     private long wokeNs;
 
     /** @param isInTurn whether the current thread is the loop, and will call {@link #wake} before it sleeps */
-    Waiters(Loop loop, BooleanSupplier isInTurn, boolean spins) {
+    public Waiters(Loop loop, BooleanSupplier isInTurn, boolean spins) {
         this.loop = loop;
         this.isInTurn = isInTurn;
         this.spins = spins;
@@ -58,7 +58,7 @@ final class Waiters {
     }
 
     /** Blocks until the future is done. Returns what it failed with, or null. */
-    <T> @Nullable Throwable await(CompletableFuture<T> future) {
+    public <T> @Nullable Throwable await(CompletableFuture<T> future) {
         Waiter<T> waiter = new Waiter<>(answered);
         var unused = future.handle(waiter);
         if (waiter.isReleasable()) return waiter.await();
@@ -88,7 +88,7 @@ final class Waiters {
     }
 
     /** Wakes those that have been answered. */
-    synchronized void wake() {
+    public synchronized void wake() {
         wake(platformTree);
         wake(virtualTree);
         if (!isRescueDue) rescueLater();
@@ -114,7 +114,7 @@ final class Waiters {
     }
 
     /** Whether the loop serves one thread, whose next call or answer is about to come. */
-    boolean isWorthPolling() {
+    public boolean isWorthPolling() {
         return spins && blocked.get() <= 1 && loop.nanoTime() - wokeNs < LATELY_NS;
     }
 }

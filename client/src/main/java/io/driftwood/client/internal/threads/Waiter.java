@@ -1,4 +1,4 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.threads;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A thread in a blocking call, and a node in a tree of {@link Waiters}. It is given to the call's future as a handler. */
-final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
+public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
     private static final long FOR_EVER = Long.MAX_VALUE;
 
     private final Thread thread = Thread.currentThread();
@@ -33,7 +33,7 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
     }
 
     /** Blocks until the future is done, outside any tree: the wait may be long. An interrupt runs the task, and is kept for later. */
-    static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
+    public static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
         Waiter<T> waiter = new Waiter<>(Waiter::wake);
         waiter.onInterrupt = onInterrupt;
         var unused = future.handle(waiter);
@@ -41,7 +41,7 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
     }
 
     /** The same for so long at most, and false if that was not enough. The JDK's timer is shared with the application, which may block it. */
-    static <T> boolean awaitAlone(CompletableFuture<T> future, long patienceNs) {
+    public static <T> boolean awaitAlone(CompletableFuture<T> future, long patienceNs) {
         Waiter<T> waiter = new Waiter<>(Waiter::wake);
         waiter.patienceNs = patienceNs;
         var unused = future.handle(waiter);

@@ -1,4 +1,4 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.threads;
 
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Posting is one compare-and-set onto a stack, which the loop takes whole and reverses. The loop leaves a marker
  * when it goes to sleep, and only the thread that replaces the marker pays to wake it.
  */
-final class Mailbox {
+public final class Mailbox {
     private static final Letter ASLEEP = new Letter(() -> {});
 
     private final AtomicReference<@Nullable Letter> top = new AtomicReference<>(ASLEEP);
@@ -30,12 +30,12 @@ final class Mailbox {
         }
     }
 
-    Mailbox(Runnable wake) {
+    public Mailbox(Runnable wake) {
         this.wake = wake;
     }
 
     /** From any thread. False if the loop has fallen behind by the limit. */
-    boolean post(Runnable work, int limit) {
+    public boolean post(Runnable work, int limit) {
         Letter letter = new Letter(work);
         Letter below;
         do {
@@ -49,12 +49,12 @@ final class Mailbox {
     }
 
     /** The loop is in a turn, and will {@link #drain} before it sleeps. */
-    void awake() {
+    public void awake() {
         if (top.get() == ASLEEP) top.compareAndSet(ASLEEP, null);
     }
 
     /** Runs up to so many pieces of work, in order. */
-    void drain(int most) {
+    public void drain(int most) {
         awake();
         for (int left = most; left > 0; left--) {
             Letter letter = taken == null ? takeAll() : taken;
@@ -67,13 +67,13 @@ final class Mailbox {
     }
 
     /** How many pieces of work are waiting. */
-    int size() {
+    public int size() {
         Letter newest = top.get();
         return takenLeft + (newest == null ? 0 : newest.depth);
     }
 
     /** False if there is work left, so that the loop must take another turn. */
-    boolean sleep() {
+    public boolean sleep() {
         return taken == null && top.compareAndSet(null, ASLEEP);
     }
 

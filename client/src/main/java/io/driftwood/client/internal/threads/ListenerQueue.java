@@ -1,4 +1,4 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.threads;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  * Lets one thread at a time into a listener. One that blocks would otherwise take a thread, and hold up the loop, for each
  * call that ended. The thread that is inside tells it the rest when it can, and what does not fit meanwhile is dropped.
  */
-final class ListenerQueue {
+public final class ListenerQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerQueue.class);
     private static final int MAX_WAITING = 65_536;
 
@@ -19,7 +19,7 @@ final class ListenerQueue {
     /** With the one that is being told. */
     private final AtomicInteger untold = new AtomicInteger();
 
-    void tell(Runnable event) {
+    public void tell(Runnable event) {
         if (untold.compareAndSet(0, 1)) {
             tellFrom(event);
         } else if (untold.get() <= MAX_WAITING) {
