@@ -56,6 +56,16 @@ public final class Bitmap {
         toChange(index)[index & IN_CHUNK] = word;
     }
 
+    /** Sets these bits of a word. */
+    public void setAll(int index, long bits) {
+        toChange(index)[index & IN_CHUNK] |= bits;
+    }
+
+    /** Clears these bits of a word. */
+    public void clearAll(int index, long bits) {
+        if ((word(index) & bits) != 0) toChange(index)[index & IN_CHUNK] &= ~bits;
+    }
+
     private long[] chunk(int number) {
         return number < chunks.length ? chunks[number] : NONE;
     }

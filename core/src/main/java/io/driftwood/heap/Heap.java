@@ -6,7 +6,9 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -246,6 +248,62 @@ public final class Heap {
         return Refs.of(shard, slot, slots.occupy(slot, baseGeneration));
     }
 
+    /** Makes from 1 to {@code most} blanks of one word. The caller has asked {@link #leasable}. */
+    public RefWord lease(int sizeClass, int most) {
+        check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
+        int first = slots.nextFree();
+        int word = first >>> 6;
+        beforeChange(first);
+        slots.level(word);
+        long mask = 0;
+        int generation = 0;
+        for (long free = slots.freeIn(word); free != 0 && Long.bitCount(mask) < most; free &= free - 1) {
+            int slot = 64 * word + Long.numberOfTrailingZeros(free);
+            beforeChange(slot);
+            generation = slots.occupy(slot, baseGeneration);
+            mask |= 1L << slot;
+        }
+        for (int slot = slots.end(); slot >>> 6 == word && Long.bitCount(mask) < most; slot++) {
+            slots.extendTo(slot + 1);
+            beforeChange(slot);
+            slots.restore(slot, generation | Slots.LIVE);
+            mask |= 1L << slot;
+        }
+        allocated += Long.bitCount(mask);
+        return new RefWord(word, generation, mask);
+    }
+
+    /** What each blank of this class adds to {@link #bytes} and {@link #blankBytes}. */
+    public static int leaseBytes(int sizeClass) {
+        return Slots.BYTES + Math.max(SizeClasses.cellBytes(sizeClass), ObjectLayout.BLANK_BYTES);
+    }
+
+    /** How many blanks of this class the next {@link #lease} may ask for, from 0 to 64. */
+    public int leasable(int sizeClass, long limitBytes) {
+        return slots.isExhausted() ? 0 : Math.clamp((limitBytes - bytes()) / leaseBytes(sizeClass), 0, 64);
+    }
+
+    /** The part of {@link #bytes} that unfilled blanks claim. */
+    public long blankBytes() {
+        return blanks() * leaseBytes(SizeClasses.UNSIZED);
+    }
+
+    /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
+    public boolean isBlank(long ref) {
+        return contains(ref) && type(Refs.slot(ref)) == ObjectLayout.BLANK;
+    }
+
+    /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
+    public int blankRoom(long ref) {
+        return isBlank(ref) ? ObjectLayout.BLANK_BYTES : -1;
+    }
+
+    /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
+    public void fill(int slot, byte[] image, int at, int size) {
+        if (type(slot) != ObjectLayout.BLANK) throw new HeapAccessException("a second fill of slot " + slot);
+        replace(slot, image, at, size);
+    }
+
     /** Returns the old value. */
     public long setRef(int slot, int field, long ref) {
         return swap(slot, refAddress(slot, field), ref);
@@ -379,9 +437,19 @@ public final class Heap {
         return bytes() + Slots.BYTES + ObjectLayout.BLANK_BYTES <= limitBytes && !slots.isExhausted();
     }
 
+    /** Whether so many more objects can be given references. */
+    public boolean hasFreeSlots(int count) {
+        return slots.usable() >= count;
+    }
+
+    /** What an image of this size would add to {@link #bytes}, in place of the object's. It may be negative. */
+    public int growth(int slot, int size) {
+        return Pages.cellBytes(size) - (cellBytes(slot) == 0 ? ObjectLayout.BLANK_BYTES : cellBytes(slot));
+    }
+
     /** An object that does not grow always has room, and nor does a blank grow within its claim (X2). */
     public boolean hasRoomToReplace(int slot, int size, long limitBytes) {
-        int growth = Pages.cellBytes(size) - (cellBytes(slot) == 0 ? ObjectLayout.BLANK_BYTES : cellBytes(slot));
+        int growth = growth(slot, size);
         return growth <= 0 || bytes() + growth <= limitBytes;
     }
 

@@ -55,6 +55,10 @@ final class Slots {
         return liveCount;
     }
 
+    int usable() {
+        return Refs.MAX_SLOTS - liveCount - retiredCount;
+    }
+
     boolean isExhausted() {
         return liveCount + retiredCount == Refs.MAX_SLOTS;
     }

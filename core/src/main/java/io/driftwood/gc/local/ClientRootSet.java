@@ -7,6 +7,7 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.RootUpdateMessage;
 import java.util.Arrays;
@@ -69,6 +70,12 @@ public final class ClientRootSet {
             exportAll();
             unexported.clear(slot);
         }
+    }
+
+    /** The reply to this frame grants these leased references. */
+    public void add(RefWord leased, long number) {
+        for (long bits = leased.mask(); bits != 0; bits &= bits - 1)
+            add(leased.ref(heap.shard(), Long.numberOfTrailingZeros(bits)), number);
     }
 
     private boolean grow() {

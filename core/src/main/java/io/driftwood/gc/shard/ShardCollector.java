@@ -70,6 +70,11 @@ public final class ShardCollector {
         leader.local.onAllocate(slot);
     }
 
+    /** Colours these slots of a word, which have just been leased. */
+    public void onAllocate(int word, long bits) {
+        for (; bits != 0; bits &= bits - 1) onAllocate(64 * word + Long.numberOfTrailingZeros(bits));
+    }
+
     public EdgeWriter edges() {
         return edges;
     }
