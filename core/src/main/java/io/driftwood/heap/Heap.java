@@ -373,6 +373,12 @@ public final class Heap {
         fetched = sum;
     }
 
+    /** Frees these slots of a word. */
+    public void free(int word, long bits) {
+        prepareToFree(word, bits);
+        for (; bits != 0; bits &= bits - 1) free(64 * word + Long.numberOfTrailingZeros(bits));
+    }
+
     public void free(int slot) {
         long entry = slots.get(slot);
         check((entry & (Slots.LIVE | Slots.FROZEN)) == Slots.LIVE, "T4: what is freed is live and not moving");
