@@ -21,28 +21,24 @@ import org.jspecify.annotations.Nullable;
  * header, which is in the cache already. What fails a check throws {@link HeapAccessException}, and changes nothing.
  */
 public final class Heap {
-    private static final int COMPACTION_SLICE_BYTES = 48 << 10;
-    private static final int LARGE_BYTES = 256;
-
     /** So many reference fields come into the cache with the header. */
     private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
 
     private final int shard;
-    private final Slots slots = new Slots();
+    private final Words words = new Words();
     private final Pages pages = new Pages();
+    private final SlotAllocator slots = new SlotAllocator(words, word -> beforeChange(word, 0, 0));
+    private final Bitmap live = slots.live;
+    private final Cells cells = new Cells(words, pages, live);
+    private final Compactor compactor = new Compactor(words, pages, cells, live, this::beforeRebuild);
+    private final Bitmap frozen = new Bitmap();
+    private final Tally tally = new Tally(words);
 
-    /** Lets a sweep weigh its garbage without looking at each small object. */
-    private final Bitmap large = new Bitmap();
-
-    private int baseGeneration;
     private long allocated;
     private long layoutVersion;
     private long extraBytes;
     private @Nullable HeapSnapshot snapshot;
     private @Nullable IntConsumer changeListener;
-
-    /** The next slot that compaction will look at, or -1 when there is none under way. */
-    private int compactionCursor = -1;
 
     /** Only so that the compiler cannot drop the loads that {@link #fetchSlots} makes. */
     long fetched;
@@ -61,9 +57,7 @@ public final class Heap {
 
     public boolean contains(long ref) {
         int slot = Refs.slot(ref);
-        return isLocal(ref)
-                && slot < slots.end()
-                && (slots.get(slot) & (Slots.LIVE | Slots.GENERATION)) == (Slots.LIVE | Refs.generation(ref));
+        return isLocal(ref) && live.get(slot) && cells.generation(slot) == Refs.generation(ref);
     }
 
     /** Whether the reference is this shard's, is from an earlier era, and names no object. A live object may hold such a one. */
@@ -71,41 +65,58 @@ public final class Heap {
         return isLocal(ref) && Refs.era(ref) < era() && !contains(ref);
     }
 
+    /** A free slot gives generation 0, which no object has. */
     public long refAt(int slot) {
-        return Refs.of(shard, slot, (int) (slots.get(slot) & Slots.GENERATION));
+        return Refs.of(shard, slot, isLive(slot) ? cells.generation(slot) : 0);
+    }
+
+    private boolean isLive(int slot) {
+        if (live.get(slot)) return true;
+        below(slots.end(), slot, "slot");
+        return false;
     }
 
     /** The slots that hold objects. Do not change it. */
     public Bitmap live() {
-        return slots.live;
+        return live;
     }
 
     /** How many words of a {@link Bitmap} cover every slot. */
     public int words() {
-        return (slots.end() + 63) / 64;
+        return words.count();
     }
 
-    /** The slots of a word whose objects take more than a few hundred bytes, and perhaps some free ones. */
+    /** The slots of a word whose objects are too large for any size class. */
     public long largeIn(int word) {
-        return large.word(word);
+        return tally.large.word(word);
+    }
+
+    /** The slots of a word that this member would have to free one by one. Other members may differ. */
+    public long indirectIn(int word) {
+        return cells.indirect(below(words(), word, "word"));
+    }
+
+    long blanksIn(int word) {
+        return words.get(Words.BLANK, word);
+    }
+
+    /** H6: no object of this word has a later generation, and any that is made in a slot that is now live will have. */
+    public int generationOf(int word) {
+        return Tags.generation(slots.tag(below(words(), word, "word")));
     }
 
     public int cellBytes(int slot) {
-        return pages.cellBytesAt(place(slot));
+        return isLive(slot) ? cells.size(slot) : Cells.NO_ROOM;
     }
 
     /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
     private long address(int slot) {
-        return pages.address(place(slot));
+        return isLive(slot) ? cells.image(slot) : pages.address(Pages.BLANK);
     }
 
     /** Changes whenever an object may have lost its address, or its shape. */
     long layoutVersion() {
         return layoutVersion;
-    }
-
-    private long place(int slot) {
-        return slots.get(slot) >>> Slots.PLACE_SHIFT;
     }
 
     /**
@@ -133,23 +144,29 @@ public final class Heap {
     /** Brings in only what {@link #contains} needs. */
     public void fetchEntries(long[] refs, int count) {
         long sum = 0;
-        for (int i = 0; i < count; i++) if (Refs.slot(refs[i]) < slots.end()) sum += slots.get(Refs.slot(refs[i]));
+        for (int i = 0; i < count; i++) sum += Memory.getInt(cells.cellOrFree(Refs.slot(refs[i])));
         fetched = sum;
     }
 
     /** As {@link #fetch}, given slots. */
     void fetchSlots(long[] each, int count) {
         locate(each, count);
-        long sum = 0;
-        // A small object usually lies across two cache lines.
-        for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
-        fetched = sum;
+        touch(each, count);
     }
 
-    /** Turns slots into addresses. */
+    /** Turns slots into addresses. That reads their cells, so it also fetches the objects that lie in runs. */
     void locate(long[] each, int count) {
-        for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
-        for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
+        for (int i = 0; i < count; i++) each[i] = cells.cellOrFree((int) each[i]);
+        touch(each, count);
+        for (int i = 0; i < count; i++) each[i] = cells.imageIn(each[i]);
+    }
+
+    private void touch(long[] addresses, int count) {
+        long sum = 0;
+        // A small object usually lies across two cache lines.
+        for (int i = 0; i < count; i++)
+            sum += Memory.getInt(addresses[i]) + Memory.getInt(addresses[i] + Pages.SLACK_BYTES);
+        fetched = sum;
     }
 
     public long header(int slot) {
@@ -189,44 +206,25 @@ public final class Heap {
     public int blobOffset(int slot, int blob) {
         long address = address(slot);
         long header = Memory.getLong(address);
-        return blobOffset(address, header, below(ObjectLayout.blobs(header) + 1, blob, "byte field"));
+        return StoredImages.blobOffset(address, header, below(ObjectLayout.blobs(header) + 1, blob, "byte field"));
     }
 
     public int imageBytes(int slot) {
-        return imageBytesAt(address(slot));
-    }
-
-    private static int imageBytesAt(long address) {
-        long header = Memory.getLong(address);
-        return blobOffset(address, header, ObjectLayout.blobs(header));
-    }
-
-    private static int blobOffset(long address, long header, int blob) {
-        return ObjectLayout.dataOffset(header)
-                + (blob == 0 ? 0 : Memory.getInt(address + ObjectLayout.endOffset(header, blob - 1)));
+        return StoredImages.size(address(slot));
     }
 
     public void copyImage(int slot, Writer out) {
-        long address = address(slot);
-        int size = imageBytesAt(address);
-        int at = out.reserve(size);
-        Memory.copyOut(address, out.array(), at, size);
+        StoredImages.copy(address(slot), out);
     }
 
     public boolean hasImage(int slot, byte[] image, int at, int size) {
-        long address = address(slot);
-        if (imageBytesAt(address) != size) return false;
-        int done = 0;
-        for (; done + Long.BYTES <= size; done += Long.BYTES)
-            if (Memory.getLong(address + done) != Bytes.i64(image, at + done)) return false;
-        // An image is at least one word long, so the last can overlap the one before.
-        return done == size || Memory.getLong(address + size - Long.BYTES) == Bytes.i64(image, at + size - Long.BYTES);
+        return StoredImages.equal(address(slot), image, at, size);
     }
 
     /** Copies out part of an image. */
     public void copy(int slot, int offset, int bytes, Writer out) {
         long address = address(slot);
-        int size = imageBytesAt(address);
+        int size = StoredImages.size(address);
         below(size + 1, offset, "offset");
         below(size - offset + 1, bytes, "length");
         int at = out.reserve(bytes);
@@ -234,73 +232,69 @@ public final class Heap {
     }
 
     public boolean isFrozen(int slot) {
-        return (slots.get(slot) & Slots.FROZEN) != 0;
+        return frozen.get(slot);
     }
 
-    /** Makes a blank object. */
+    /** Makes a blank object whose size is not known yet. */
     public long create() {
-        int lastWord = slots.cursorWord();
-        int slot = slots.nextFree();
-        beforeChange(slot);
-        // H6: a member that has loaded a checkpoint knows only the highest generation of these free slots.
-        if (slot >>> 6 != lastWord) slots.level(slot >>> 6);
-        allocated++;
-        return Refs.of(shard, slot, slots.occupy(slot, baseGeneration));
+        return create(SizeClasses.UNSIZED);
+    }
+
+    /** Makes a blank object with a cell of this class. */
+    public long create(int sizeClass) {
+        RefWord one = lease(sizeClass, 1);
+        return one.ref(shard, Long.numberOfTrailingZeros(one.mask()));
     }
 
     /** Makes from 1 to {@code most} blanks of one word. The caller has asked {@link #leasable}. */
     public RefWord lease(int sizeClass, int most) {
         check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
-        int first = slots.nextFree();
-        int word = first >>> 6;
-        beforeChange(first);
-        slots.level(word);
-        long mask = 0;
-        int generation = 0;
-        for (long free = slots.freeIn(word); free != 0 && Long.bitCount(mask) < most; free &= free - 1) {
-            int slot = 64 * word + Long.numberOfTrailingZeros(free);
-            beforeChange(slot);
-            generation = slots.occupy(slot, baseGeneration);
-            mask |= 1L << slot;
+        int room = SizeClasses.cellBytes(sizeClass);
+        RefWord leased = slots.take(sizeClass, most);
+        int word = leased.word();
+        if (!cells.has(word, room)) {
+            beforeRebuild(word);
+            cells.rebuild(word, room);
         }
-        for (int slot = slots.end(); slot >>> 6 == word && Long.bitCount(mask) < most; slot++) {
-            slots.extendTo(slot + 1);
-            beforeChange(slot);
-            slots.restore(slot, generation | Slots.LIVE);
-            mask |= 1L << slot;
-        }
-        allocated += Long.bitCount(mask);
-        return new RefWord(word, generation, mask);
+        // A snapshot may still owe the objects that were swept from these cells.
+        beforeChange(word, leased.mask(), leased.mask());
+        cells.putBlanks(word, leased.mask(), leased.generation());
+        slots.occupy(word, leased.mask());
+        tally.add(word, leased.mask(), leased.mask(), room);
+        allocated += leased.count();
+        return leased;
     }
 
     /** What each blank of this class adds to {@link #bytes} and {@link #blankBytes}. */
     public static int leaseBytes(int sizeClass) {
-        return Slots.BYTES + Math.max(SizeClasses.cellBytes(sizeClass), ObjectLayout.BLANK_BYTES);
+        return Tally.claim(SizeClasses.cellBytes(sizeClass));
     }
 
     /** How many blanks of this class the next {@link #lease} may ask for, from 0 to 64. */
     public int leasable(int sizeClass, long limitBytes) {
-        return slots.isExhausted() ? 0 : Math.clamp((limitBytes - bytes()) / leaseBytes(sizeClass), 0, 64);
+        return Math.clamp((limitBytes - bytes()) / leaseBytes(sizeClass), 0, Math.min(64, slots.usable()));
     }
 
     /** The part of {@link #bytes} that unfilled blanks claim. */
     public long blankBytes() {
-        return blanks() * leaseBytes(SizeClasses.UNSIZED);
+        return tally.blankBytes();
     }
 
     /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
     public boolean isBlank(long ref) {
-        return contains(ref) && type(Refs.slot(ref)) == ObjectLayout.BLANK;
+        int slot = Refs.slot(ref);
+        return contains(ref) && (blanksIn(slot >>> 6) & (1L << slot)) != 0;
     }
 
     /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
     public int blankRoom(long ref) {
-        return isBlank(ref) ? ObjectLayout.BLANK_BYTES : -1;
+        return isBlank(ref) ? Tally.claim(cells.size(Refs.slot(ref))) - Tally.SLOT_BYTES : -1;
     }
 
     /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
     public void fill(int slot, byte[] image, int at, int size) {
-        if (type(slot) != ObjectLayout.BLANK) throw new HeapAccessException("a second fill of slot " + slot);
+        if (!isLive(slot) || (blanksIn(slot >>> 6) & (1L << slot)) == 0)
+            throw new HeapAccessException("a fill of slot " + slot + ", which is no blank");
         replace(slot, image, at, size);
     }
 
@@ -333,64 +327,70 @@ public final class Heap {
 
     /** Gives the object a new image. */
     public void replace(int slot, byte[] image, int at, int size) {
-        long entry = liveEntry(slot);
+        requireLive(slot);
         if (!ObjectLayout.isValid(image, at, size))
             throw new HeapAccessException("a malformed image of " + size + " bytes");
-        beforeChange(slot);
-        layoutVersion++;
-        long place = entry >>> Slots.PLACE_SHIFT;
-        int type = ObjectLayout.type(Bytes.i64(image, at));
-
-        int cellBytes = type == ObjectLayout.BLANK ? 0 : Pages.cellBytes(size);
-        if (cellBytes != pages.cellBytesAt(place)) {
-            pages.free(place);
-            place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
-            slots.put(slot, entry & Slots.REPLICATED | place << Slots.PLACE_SHIFT);
-            if (cellBytes > LARGE_BYTES) large.set(slot);
-            else large.clear(slot);
+        int word = slot >>> 6;
+        long bit = 1L << slot;
+        beforeChange(word, bit, bit);
+        boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
+        int oldRoom = cells.size(slot);
+        long address = cells.image(slot);
+        int room = isBlank ? Cells.NO_ROOM : roomFor(size, address, oldRoom);
+        if (room != oldRoom) {
+            cells.release(slot);
+            address = cells.place(slot, cells.generation(slot), room);
         }
-        if (cellBytes != 0) Memory.copyIn(image, at, pages.address(place), size);
+        tally.remove(word, bit, oldRoom);
+        tally.add(word, bit, isBlank ? bit : 0, room);
+        if (!isBlank) StoredImages.put(address, room, image, at, size);
     }
 
-    private long liveEntry(int slot) {
-        long entry = slots.get(slot);
-        if ((entry & Slots.LIVE) == 0) throw new HeapAccessException("a change to the free slot " + slot);
-        return entry;
+    /** An object keeps a cell that is larger than it needs, as it may have been leased, until it outgrows it or shrinks. */
+    private static int roomFor(int size, long oldImage, int oldRoom) {
+        int needed = Pages.cellBytes(size);
+        return needed < oldRoom && needed >= StoredImages.size(oldImage) ? oldRoom : needed;
     }
 
-    public void setFrozen(int slot, boolean frozen) {
-        long entry = liveEntry(slot);
-        if (snapshot != null) snapshot.saveWord(slot, SavedWords.ENTRY, entry & Slots.REPLICATED);
-        if (changeListener != null) changeListener.accept(slot);
-        slots.put(slot, entry & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
+    private void requireLive(int slot) {
+        if (!isLive(slot)) throw new HeapAccessException("a change to the free slot " + slot);
     }
 
-    /** These slots of a word are about to be freed. Each would miss the cache on its page, and in a snapshot on its body. */
-    public void prepareToFree(int word, long bits) {
-        if (snapshot != null) snapshot.fetch(word, bits);
-        long sum = 0;
-        for (; bits != 0; bits &= bits - 1) sum += pages.fetch(place(64 * word + Long.numberOfTrailingZeros(bits)));
-        fetched = sum;
-    }
-
-    /** Frees these slots of a word. */
-    public void free(int word, long bits) {
-        prepareToFree(word, bits);
-        for (; bits != 0; bits &= bits - 1) free(64 * word + Long.numberOfTrailingZeros(bits));
+    public void setFrozen(int slot, boolean isFrozen) {
+        requireLive(slot);
+        beforeChange(slot >>> 6, 1L << slot, 0);
+        if (isFrozen) frozen.set(slot);
+        else frozen.clear(slot);
     }
 
     public void free(int slot) {
-        long entry = slots.get(slot);
-        check((entry & (Slots.LIVE | Slots.FROZEN)) == Slots.LIVE, "T4: what is freed is live and not moving");
-        beforeChange(slot);
-        layoutVersion++;
-        pages.free(entry >>> Slots.PLACE_SHIFT);
-        slots.vacate(slot);
+        free(slot >>> 6, 1L << slot);
     }
 
-    private void beforeChange(int slot) {
-        if (snapshot != null) snapshot.save(slot);
-        if (changeListener != null) changeListener.accept(slot);
+    /** Frees these slots of a word. Those that lie in its run are not touched. */
+    public void free(int word, long bits) {
+        check((bits & (~live.word(word) | frozen.word(word))) == 0, "T4: what is freed is live and not moving");
+        long indirect = bits & cells.indirect(word);
+        beforeChange(word, bits, indirect | (bits & blanksIn(word)));
+        tally.remove(word, bits & ~indirect, cells.room(word));
+        for (; indirect != 0; indirect &= indirect - 1) {
+            int slot = 64 * word + Long.numberOfTrailingZeros(indirect);
+            tally.remove(word, 1L << slot, cells.size(slot));
+            cells.release(slot);
+        }
+        slots.vacate(word, bits);
+    }
+
+    /** These slots are about to change, and a snapshot could not read the overwritten ones afterwards. */
+    private void beforeChange(int word, long bits, long overwritten) {
+        layoutVersion++;
+        if (snapshot != null) snapshot.save(word, overwritten);
+        if (changeListener == null) return;
+        for (; bits != 0; bits &= bits - 1) changeListener.accept(64 * word + Long.numberOfTrailingZeros(bits));
+    }
+
+    private void beforeRebuild(int word) {
+        beforeChange(word, 0, ~live.word(word));
     }
 
     /** The listener is told of each slot that is about to change in any way, and must not touch the heap. */
@@ -400,13 +400,12 @@ public final class Heap {
 
     /** That of the objects which it makes now. */
     public int era() {
-        return baseGeneration >>> Refs.COUNT_BITS;
+        return slots.baseGeneration() >>> Refs.COUNT_BITS;
     }
 
     /** H2. From now on every new object's generation is above this, whatever its slot has had. It never falls. */
     public void raiseBaseGeneration(int generation) {
-        if (generation >>> Refs.GENERATION_BITS != 0) throw new MalformedException("a generation of " + generation);
-        baseGeneration = Math.max(baseGeneration, generation);
+        slots.raiseBaseGeneration(generation);
     }
 
     public int objects() {
@@ -414,7 +413,7 @@ public final class Heap {
     }
 
     public long blanks() {
-        return (long) slots.liveCount() - pages.usedCells();
+        return tally.blanks();
     }
 
     public long allocated() {
@@ -423,15 +422,12 @@ public final class Heap {
 
     /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        return pages.usedBytes()
-                + (long) Slots.BYTES * slots.liveCount()
-                + ObjectLayout.BLANK_BYTES * blanks()
-                + extraBytes;
+        return tally.bytes() + extraBytes;
     }
 
-    /** What a checkpoint has besides {@link #bytes}. A slot is never given back, since it has a generation (H1, H6). */
+    /** What a checkpoint has besides {@link #bytes}. A word is never given back, since it has a generation (H1, H6). */
     public long freeSlotBytes() {
-        return slots.freeBytes();
+        return (long) HeapRecords.WORD_BYTES * words();
     }
 
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
@@ -440,7 +436,7 @@ public final class Heap {
     }
 
     public boolean hasRoomToCreate(long limitBytes) {
-        return bytes() + Slots.BYTES + ObjectLayout.BLANK_BYTES <= limitBytes && !slots.isExhausted();
+        return bytes() + leaseBytes(SizeClasses.UNSIZED) <= limitBytes && hasFreeSlots(1);
     }
 
     /** Whether so many more objects can be given references. */
@@ -450,7 +446,8 @@ public final class Heap {
 
     /** What an image of this size would add to {@link #bytes}, in place of the object's. It may be negative. */
     public int growth(int slot, int size) {
-        return Pages.cellBytes(size) - (cellBytes(slot) == 0 ? ObjectLayout.BLANK_BYTES : cellBytes(slot));
+        int room = cellBytes(slot);
+        return Tally.claim(roomFor(size, address(slot), room)) - Tally.claim(room);
     }
 
     /** An object that does not grow always has room, and nor does a blank grow within its claim (X2). */
@@ -460,93 +457,90 @@ public final class Heap {
     }
 
     public long residentBytes() {
-        return pages.residentBytes() + slots.residentBytes() + large.sizeBytes() + extraBytes;
+        long bitmapBytes = live.sizeBytes() + tally.large.sizeBytes() + frozen.sizeBytes();
+        return pages.residentBytes() + words.residentBytes() + bitmapBytes + extraBytes;
     }
 
     public boolean wantsCompaction() {
-        return compactionCursor >= 0 || pages.wantsCompaction();
+        return compactor.isWanted(tally.bytes());
     }
 
-    /** Moves a slice of objects out of sparse pages. */
+    /** Moves a slice of objects out of sparse runs and pages. */
     public void compact() {
-        if (compactionCursor < 0) {
-            pages.beginCompaction();
-            compactionCursor = 0;
-        }
-        if (!pages.chooseSparse()) return;
         layoutVersion++;
-        for (int cost = 0; cost < COMPACTION_SLICE_BYTES && compactionCursor < slots.end(); compactionCursor++) {
-            long from = place(compactionCursor);
-            cost += 32;
-            if (!pages.isEvacuating(from)) continue;
-            int cellBytes = pages.cellBytesAt(from);
-            long to = pages.allocate(cellBytes);
-            Memory.copy(pages.address(from), pages.address(to), cellBytes);
-            slots.put(compactionCursor, slots.get(compactionCursor) & Slots.REPLICATED | to << Slots.PLACE_SHIFT);
-            pages.free(from);
-            cost += cellBytes;
-        }
-        if (compactionCursor == slots.end()) {
-            compactionCursor = -1;
-            pages.endCompaction();
-        }
+        compactor.slice(tally.bytes());
     }
 
-    /** What a checkpoint needs before any slot. */
+    /** What a checkpoint needs before any of the {@link HeapRecords}. */
     public void writeHead(Writer out) {
-        slots.writeHead(out.i32(baseGeneration).i64(allocated));
+        slots.writeHead(out.i64(allocated));
     }
 
     public void readHead(Reader in) {
-        raiseBaseGeneration(in.i32());
         allocated = in.i64();
         slots.readHead(in);
     }
 
-    /** {@code slot:i32 entry:i32 [image]}. Free slots are written too, for their generations. */
-    public void writeSlot(int slot, Writer out) {
-        long entry = slots.get(slot);
-        out.i32(slot).i32((int) (entry & Slots.REPLICATED));
-        if ((entry & Slots.LIVE) != 0) copyImage(slot, out);
+    void writeWord(int word, Writer out) {
+        boolean hasRun = cells.room(word) != Cells.NO_ROOM && live.word(word) != 0;
+        HeapRecords.writeWord(word, slots.tag(word), frozen.word(word), hasRun, out);
     }
 
-    /** Every slot, at one go. The bytes are the same on members that have applied the same entries. */
+    /** Every record, at one go. The bytes are the same on members that have applied the same entries. */
     public void writeSlots(Writer out) {
-        new HeapSnapshot(this, slots).write(out, Integer.MAX_VALUE - out.length());
+        for (int word = 0; word < words(); word++) {
+            HeapRecords.writeWord(word, slots.tag(word), frozen.word(word), false, out);
+            for (long bits = live.word(word); bits != 0; bits &= bits - 1)
+                HeapRecords.writeObject(cells, 64 * word + Long.numberOfTrailingZeros(bits), out);
+        }
     }
 
-    /** Reads one slot, or the free ones of a word. */
-    public void readSlot(Reader in) {
-        int slot = in.i32();
-        if (slot < 0) {
-            slots.readShared(~slot, in);
-            return;
-        }
-        long entry = in.i32() & Slots.REPLICATED;
-        if (slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
-        slots.restore(slot, entry);
-        if ((entry & Slots.LIVE) == 0) return;
-        replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
+    public void readRecord(Reader in) {
+        HeapRecords.read(in, this);
+    }
+
+    void restoreWord(int word, int tag, long frozenBits, int room) {
+        if (word >= words() || slots.tag(word) != 0) throw new MalformedException("bad word " + word);
+        slots.restoreTag(word, tag);
+        if (frozenBits != 0) frozen.setWord(word, frozenBits);
+        if (room != Cells.NO_ROOM) cells.rebuild(word, room);
+    }
+
+    /** @param leasedRoom the size of its cell, if that has a class */
+    void restoreObject(int slot, int generation, int leasedRoom, byte[] image, int at, int size) {
+        int word = slot >>> 6;
+        if (slot >= slots.end() || live.get(slot) || generation < 0 || generation > generationOf(word))
+            throw new MalformedException("bad slot " + slot);
+        boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
+        int room = isBlank && leasedRoom == Cells.NO_ROOM ? leasedRoom : Math.max(leasedRoom, Pages.cellBytes(size));
+        if (!cells.has(word, cells.room(word))) cells.rebuild(word, Cells.NO_ROOM);
+        long address = cells.place(slot, generation, room);
+        if (room != Cells.NO_ROOM) StoredImages.put(address, room, image, at, size);
+        slots.occupy(word, 1L << slot);
+        tally.add(word, 1L << slot, isBlank ? 1L << slot : 0, room);
     }
 
     /** Begins a heap that goes on from another's references. Each of its slots is then to be adopted once. */
     public void inherit(int slotCount, int baseGeneration) {
-        check(slots.end() == 0 && slotCount <= Refs.MAX_SLOTS, "only an empty heap inherits slots");
+        check(slots.end() == 0, "only an empty heap inherits slots");
         raiseBaseGeneration(baseGeneration);
         slots.extendTo(slotCount);
     }
 
-    /** Makes a blank object that has this very reference. */
+    /** Makes a blank object that has this very reference. Its word gets a table, so its neighbours may be of any size. */
     public void adopt(long ref) {
-        check(isLocal(ref) && slots.get(Refs.slot(ref)) == 0, "H1: a slot is adopted once");
-        slots.restore(Refs.slot(ref), Refs.generation(ref) | Slots.LIVE);
+        check(isLocal(ref), "a heap adopts only its own shard's references");
+        adoptFree(Refs.slot(ref), Refs.generation(ref));
+        restoreObject(
+                Refs.slot(ref), Refs.generation(ref), Cells.NO_ROOM, StoredImages.BLANK, 0, StoredImages.BLANK.length);
         allocated++;
     }
 
     /** H1: the slot is free, and will give out only later generations than this. */
     public void adoptFree(int slot, int generation) {
-        check(slots.get(slot) == 0, "H1: a slot is adopted once");
-        slots.restore(slot, generation & Slots.GENERATION);
+        check(!isLive(slot), "H1: a slot is adopted once");
+        int highest = Math.max(generationOf(slot >>> 6), Tags.generation(generation));
+        slots.restoreTag(slot >>> 6, Tags.of(SizeClasses.UNSIZED, highest));
     }
 
     /** One past the highest slot ever used. */
@@ -557,7 +551,7 @@ public final class Heap {
     /** Starts a snapshot of every slot as it is now, in place of any other. */
     public HeapSnapshot beginSnapshot() {
         if (snapshot != null) snapshot.abandon();
-        snapshot = new HeapSnapshot(this, slots);
+        snapshot = new HeapSnapshot(this, cells);
         return snapshot;
     }
 
@@ -573,6 +567,7 @@ public final class Heap {
         if (snapshot != null) snapshot.abandon();
         layoutVersion++;
         pages.close();
-        slots.close();
+        words.close();
+        live.clearAll();
     }
 }

@@ -4,8 +4,11 @@ import io.driftwood.wire.Writer;
 import java.util.TreeMap;
 
 /**
- * A copy-on-write snapshot: the heap at one instant, written out while it goes on changing. A cursor walks the slots, and a slot ahead of the
- * cursor that is about to change is copied out first. So each slot is written once, in no fixed order.
+ * A copy-on-write snapshot: the heap at one instant, written out while it goes on changing. A cursor walks the words,
+ * and an object ahead of the cursor that is about to change is copied out first. So each is written once, in no fixed order.
+ *
+ * <p>A sweep copies nothing that lies in a run. The snapshot remembers which of the word's slots it still owes, and
+ * finds those objects in their cells later, unless it is told first that the cells are wanted.
  *
  * <p>M4. Of a large object only the words that change are saved, or a request of a few bytes could have megabytes copied.
  */
@@ -16,42 +19,50 @@ public final class HeapSnapshot {
     private static final int MAX_WAITING_WORD_BYTES = 8 << 20;
 
     private final Heap heap;
-    private final Slots slots;
-    private final int end;
+    private final Cells cells;
+    private final int endWord;
 
-    // H6, as it stood at the snapshot's instant.
-    private final int unsharedWord;
+    /** The words ahead of the cursor whose own records have been written. The others have not changed. */
+    private final Bitmap begun = new Bitmap();
 
-    private final Bitmap savedEarly = new Bitmap();
+    /** Of those words, the slots that were live at the instant, and have not been written. */
+    private final Bitmap owed = new Bitmap();
+
     private final CopyOnWriteBuffer copies = new CopyOnWriteBuffer();
     private final long[] ahead = new long[64];
     private final TreeMap<Integer, SavedWords> words = new TreeMap<>();
     private long wordBytes;
     private int cursor;
 
-    HeapSnapshot(Heap heap, Slots slots) {
+    HeapSnapshot(Heap heap, Cells cells) {
         this.heap = heap;
-        this.slots = slots;
-        this.end = slots.end();
-        this.unsharedWord = slots.cursorWord();
+        this.cells = cells;
+        this.endWord = heap.words();
     }
 
-    void save(int slot) {
-        // H6: to use one slot may raise the generations of the word's others, even if that one is newer than the
-        // snapshot.
-        if (unwrittenFree(slot >>> 6) != 0) writeFree(slot >>> 6, copies.next());
-        if (!isUnwritten(slot)) return;
-        savedEarly.set(slot);
-        writeAsItWas(slot, copies.next());
+    /** Something in this word is about to change, and so are the cells of these slots, if any. */
+    void save(int word, long bits) {
+        long due = owedIn(word) & bits;
+        if (due != 0) writeOwed(word, due, copies.next());
     }
 
-    /** @param offset in the object's image, or {@link SavedWords#ENTRY} */
+    private long owedIn(int word) {
+        if (word < cursor || word >= endWord) return 0;
+        if (!begun.get(word)) {
+            begun.set(word);
+            owed.setWord(word, heap.live().word(word));
+            heap.writeWord(word, copies.next());
+        }
+        return owed.word(word);
+    }
+
+    /** @param offset in the object's image */
     void saveWord(int slot, int offset, long old) {
-        if (!isUnwritten(slot)) return;
-        int objectBytes = heap.cellBytes(slot);
+        if ((owedIn(slot >>> 6) & (1L << slot)) == 0) return;
+        int objectBytes = cells.size(slot);
         SavedWords saved = objectBytes > MAX_SMALL_BYTES ? words.get(slot) : null;
         if (objectBytes <= MAX_SMALL_BYTES || (saved != null && saved.sizeBytes() > objectBytes / 4)) {
-            save(slot);
+            save(slot >>> 6, 1L << slot);
             return;
         }
         if (saved == null) {
@@ -64,66 +75,65 @@ public final class HeapSnapshot {
         wordBytes += saved.sizeBytes();
     }
 
-    private boolean isUnwritten(int slot) {
-        return slot >= cursor && slot < end && !savedEarly.get(slot);
+    private void writeOwed(int word, long bits, Writer out) {
+        owed.clearAll(word, bits);
+        writeObjects(word, bits, out);
     }
 
-    /** These were free at the start too, since a slot is written before it is freed. */
-    private long unwrittenFree(int word) {
-        long unpassed = Bitmap.below(word, end) & ~Bitmap.below(word, cursor);
-        return unpassed == 0 ? 0 : unpassed & slots.freeIn(word) & ~savedEarly.word(word);
-    }
-
-    private void writeFree(int word, Writer out) {
-        long bits = unwrittenFree(word);
-        if (bits == 0) return;
-        savedEarly.setWord(word, savedEarly.word(word) | bits);
-        if (word != unsharedWord && Long.bitCount(bits) > 1) slots.writeShared(word, bits, out);
-        else for (; bits != 0; bits &= bits - 1) heap.writeSlot(64 * word + Long.numberOfTrailingZeros(bits), out);
-    }
-
-    private void writeAsItWas(int slot, Writer out) {
-        int imageAt = out.length() + 2 * Integer.BYTES;
-        heap.writeSlot(slot, out);
-        SavedWords saved = words.isEmpty() || heap.cellBytes(slot) <= MAX_SMALL_BYTES ? null : words.remove(slot);
-        if (saved == null) return;
-        saved.undoIn(out.array(), imageAt);
-        wordBytes -= saved.sizeBytes();
-    }
-
-    /** Appends whole slots, and returns whether any are left. */
-    public boolean write(Writer out, int targetBytes) {
-        int stop = out.length() + targetBytes;
-        while (copies.bytes() > 0 && out.length() < stop) copies.moveTo(out);
-        while (wordBytes > MAX_WAITING_WORD_BYTES && out.length() < stop) {
-            savedEarly.set(words.firstKey());
-            writeAsItWas(words.firstKey(), out);
+    private void writeObjects(int word, long bits, Writer out) {
+        long inRun = bits & ~cells.indirect(word) & ~heap.blanksIn(word);
+        if (Long.bitCount(inRun) >= HeapRecords.MIN_CELLS) {
+            HeapRecords.writeCells(cells, word, inRun, out);
+            bits &= ~inRun;
         }
-        // Free slots take next to no bytes, but as long as others.
-        long last = Math.min(end, cursor + 64L + targetBytes / Slots.BYTES);
-        for (; cursor < last && out.length() < stop; cursor++) {
-            if (cursor % ahead.length == 0) {
-                fetchAhead();
-                writeFree(cursor >>> 6, out);
-            }
-            if (!savedEarly.get(cursor)) writeAsItWas(cursor, out);
-        }
-        if (cursor < end || copies.bytes() > 0) return true;
-        abandon();
-        return false;
+        fetch(word, bits & cells.indirect(word));
+        for (; bits != 0; bits &= bits - 1) writeAsItWas(64 * word + Long.numberOfTrailingZeros(bits), out);
     }
 
-    void fetch(int word, long bits) {
-        if (64 * word < cursor) return;
+    private void fetch(int word, long bits) {
         int count = 0;
         for (; bits != 0; bits &= bits - 1) ahead[count++] = 64L * word + Long.numberOfTrailingZeros(bits);
         heap.fetchSlots(ahead, count);
     }
 
-    private void fetchAhead() {
-        int count = Math.min(ahead.length, end - cursor);
-        for (int i = 0; i < count; i++) ahead[i] = cursor + (long) i;
-        heap.fetchSlots(ahead, count);
+    private void writeAsItWas(int slot, Writer out) {
+        int imageAt = out.length() + HeapRecords.IMAGE_OFFSET;
+        HeapRecords.writeObject(cells, slot, out);
+        SavedWords saved = words.isEmpty() || cells.size(slot) <= MAX_SMALL_BYTES ? null : words.remove(slot);
+        if (saved == null) return;
+        saved.undoIn(out.array(), imageAt);
+        wordBytes -= saved.sizeBytes();
+    }
+
+    /** Appends whole records, and returns whether any are left. */
+    public boolean write(Writer out, int targetBytes) {
+        int stop = out.length() + targetBytes;
+        // The copies go first, since a word's record may be among them, and must come before its objects.
+        while (copies.bytes() > 0 && out.length() < stop) copies.moveTo(out);
+        while (wordBytes > MAX_WAITING_WORD_BYTES && out.length() < stop) {
+            int slot = words.firstKey();
+            writeOwed(slot >>> 6, 1L << slot, out);
+        }
+        while (cursor < endWord && out.length() < stop) writeAtCursor(out);
+        if (cursor < endWord || copies.bytes() > 0) return true;
+        abandon();
+        return false;
+    }
+
+    /** Writes the rest of a word, but only one of its large objects, which may come to 128 MiB in all. */
+    private void writeAtCursor(Writer out) {
+        boolean isBegun = begun.get(cursor);
+        if (!isBegun) heap.writeWord(cursor, out);
+        long bits = isBegun ? owed.word(cursor) : heap.live().word(cursor);
+        long large = bits & heap.largeIn(cursor);
+        long later = large & (large - 1);
+        writeObjects(cursor, bits & ~later, out);
+        if (later == 0) {
+            cursor++;
+        } else {
+            begun.set(cursor);
+            owed.setWord(cursor, later);
+        }
     }
 
     public int backlogBytes() {

@@ -112,6 +112,11 @@ final class Memory {
         else ALL.set(LONG, address, value);
     }
 
+    static void putInt(long address, int value) {
+        if (IS_DIRECT) UnsafeApi.putIntUnaligned(null, address, value, BIG_ENDIAN);
+        else ALL.set(INT, address, value);
+    }
+
     static void copyIn(byte[] from, int at, long address, int bytes) {
         if (IS_DIRECT) UnsafeApi.copyMemory(from, offset(from, at, bytes), null, address, bytes);
         else MemorySegment.copy(from, at, ALL, ValueLayout.JAVA_BYTE, address, bytes);

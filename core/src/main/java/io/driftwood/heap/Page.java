@@ -77,10 +77,6 @@ final class Page {
         fetched = sum;
     }
 
-    long takenWord(int cell) {
-        return taken[cell >>> 6];
-    }
-
     void give(int cell) {
         check((taken[cell >>> 6] & 1L << cell) != 0, "a cell is freed once");
         taken[cell >>> 6] &= ~(1L << cell);

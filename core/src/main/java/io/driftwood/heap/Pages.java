@@ -9,8 +9,8 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the bodies of objects lie, by segregated fits: pages of equal cells for small ones, and a page each for large ones. None of this is
- * replicated, so each member lays out and compacts its copy as it likes.
+ * Memory for runs, tables and indirect objects, by segregated fits: pages of equal cells for small ones, and a page each
+ * for large ones. None of this is replicated, so each member lays out and compacts its copy as it likes.
  *
  * <p>A <em>place</em> is {@code page << 12 | cell}. Place 0 is one shared image of a blank object.
  */
@@ -44,11 +44,6 @@ final class Pages {
     private final @Nullable Page[] withRoom = new Page[LARGEST_SMALL_BYTES / 8 + 1];
 
     private long residentBytes;
-    private long peakBytes;
-    private long usedBytes;
-    private int usedCells;
-    private long freedSinceCompactionBytes;
-    private boolean grewWhileWasteful;
 
     /** Compaction has yet to consider the pages below this. */
     private int unconsidered;
@@ -85,23 +80,13 @@ final class Pages {
         if (page == null) page = addPage(cellBytes);
         int cell = page.take();
         if (page.used == page.capacity) unlist(page);
-        usedBytes += cellBytes;
-        usedCells++;
         return (long) page.number << CELL_BITS | cell;
-    }
-
-    /** Loads what {@link #free} will need. */
-    long fetch(long place) {
-        return place == BLANK ? 0 : page(place).takenWord(cell(place));
     }
 
     void free(long place) {
         if (place == BLANK) return;
         Page page = page(place);
         page.give(cell(place));
-        usedBytes -= page.cellBytes;
-        usedCells--;
-        freedSinceCompactionBytes += page.cellBytes;
         if (page.used == 0) removePage(page);
         // A page with a cell or two free would scatter the next allocations, so it waits until it has more.
         else if (!page.listed && !page.evacuating && page.capacity - page.used > page.capacity / 64) list(page);
@@ -119,8 +104,6 @@ final class Pages {
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
         residentBytes += page.sizeBytes();
-        grewWhileWasteful |= residentBytes > peakBytes && isWasteful(5);
-        peakBytes = Math.max(peakBytes, residentBytes);
         if (small) list(page);
         return page;
     }
@@ -150,19 +133,6 @@ final class Pages {
         if (page.next != null) page.next.previous = page.previous;
     }
 
-    private boolean isWasteful(int share) {
-        long tolerated = residentBytes / share + (1 << 20);
-        return residentBytes - usedBytes > tolerated && freedSinceCompactionBytes > tolerated;
-    }
-
-    /**
-     * Whether emptying the sparse pages is worth a pass over the slots. Under steady churn it is not: the
-     * holes that a sweep leaves are about to be filled. It is when one size takes the heap past its peak while another has room to spare.
-     */
-    boolean wantsCompaction() {
-        return grewWhileWasteful || isWasteful(2);
-    }
-
     void beginCompaction() {
         unconsidered = pageCount;
     }
@@ -178,22 +148,8 @@ final class Pages {
         return unconsidered == 0;
     }
 
-    void endCompaction() {
-        grewWhileWasteful = false;
-        peakBytes = residentBytes;
-        freedSinceCompactionBytes = 0;
-    }
-
     boolean isEvacuating(long place) {
         return place != BLANK && page(place).evacuating;
-    }
-
-    int usedCells() {
-        return usedCells;
-    }
-
-    long usedBytes() {
-        return usedBytes;
     }
 
     long residentBytes() {

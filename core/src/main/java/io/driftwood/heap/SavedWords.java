@@ -5,9 +5,6 @@ import java.util.Arrays;
 
 /** The words of one large object that have changed since a snapshot began, as they were before each change. */
 final class SavedWords {
-    /** In place of an offset in the image: the slot's entry, which {@link Heap#writeSlot} puts just before it. */
-    static final int ENTRY = -Integer.BYTES;
-
     private static final int OVERHEAD_BYTES = 112;
 
     /** Offsets and words, in turn. */
@@ -27,9 +24,6 @@ final class SavedWords {
 
     /** Takes the changes back in a copy of the slot, last first. */
     void undoIn(byte[] copy, int imageAt) {
-        for (int i = length - 2; i >= 0; i -= 2) {
-            if (changes[i] == ENTRY) Bytes.putI32(copy, imageAt + ENTRY, (int) changes[i + 1]);
-            else Bytes.putI64(copy, imageAt + (int) changes[i], changes[i + 1]);
-        }
+        for (int i = length - 2; i >= 0; i -= 2) Bytes.putI64(copy, imageAt + (int) changes[i], changes[i + 1]);
     }
 }

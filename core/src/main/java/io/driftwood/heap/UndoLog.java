@@ -29,8 +29,6 @@ public final class UndoLog {
     }
 
     private static final Change[] CHANGES = Change.values();
-    private static final byte[] BLANK =
-            new Writer().i64(ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0)).toArray();
 
     private final Heap heap;
 
@@ -104,7 +102,7 @@ public final class UndoLog {
                 case SET_REF -> heap.setRef(slot, index, old);
                 case SET_LONG -> heap.setLong(slot, index, old);
                 case SET_TYPE -> heap.setType(slot, (int) old);
-                case FILL -> heap.replace(slot, BLANK, 0, BLANK.length);
+                case FILL -> heap.replace(slot, StoredImages.BLANK, 0, StoredImages.BLANK.length);
                 case REPLACE -> heap.replace(slot, oldImages.array(), index, (int) old);
                 case OTHER -> others.removeLast().run();
             }

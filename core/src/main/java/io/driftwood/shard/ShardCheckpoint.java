@@ -86,7 +86,7 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         void load(Reader chunk) {
             Chunk kind = Chunk.read(chunk);
             if (kind == Chunk.SLOTS) {
-                while (chunk.hasMore()) state.heap.readSlot(chunk);
+                while (chunk.hasMore()) state.heap.readRecord(chunk);
                 return;
             }
             if (kind == Chunk.REPLIES) {

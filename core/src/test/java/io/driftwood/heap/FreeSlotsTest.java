@@ -1,11 +1,10 @@
 package io.driftwood.heap;
 
+import static io.driftwood.heap.RunsTest.contents;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -63,33 +62,29 @@ class FreeSlotsTest {
         for (int i = 0; i < 5; i++) change(300);
 
         Heap copy = new Heap(1);
-        Reader in = Reader.of(out.toArray());
-        copy.readHead(in);
-        while (in.hasMore()) copy.readSlot(in);
+        RunsTest.load(out, copy);
         log.forEach(change -> change.accept(copy));
         assertArrayEquals(contents(heap), contents(copy));
         copy.close();
     }
 
     @Test
-    void anObjectThatComesAndGoesDoesNotAgeItsNeighbours() {
-        resize(640);
-        resize(0);
-        for (int i = 0; i < 1000; i++) heap.free(Refs.slot(heap.create()));
-        resize(600);
-        assertEquals(1, held.stream().filter(ref -> Refs.generation(ref) > 3).count());
+    void objectsThatComeAndGoAgeAWordOnlyOnceForAllItsSlots() {
+        for (int i = 0; i < 640; i++) heap.free(Refs.slot(heap.create()));
+        assertEquals(Refs.of(1, 0, 11), heap.create());
     }
 
     @Test
-    void aRetiredSlotIsNeitherUsedAgainNorRetiresOthers() {
+    void aRetiredWordIsNeitherUsedAgainNorRetiresOthers() {
         resize(640);
         resize(0);
-        long first = heap.create();
-        heap.free(Refs.slot(first));
-        for (int i = 0; i < 1 << Refs.COUNT_BITS; i++) heap.free(Refs.slot(heap.create()));
+        for (int generation = 2; generation < 1 << Refs.COUNT_BITS; generation++)
+            heap.free(0, heap.lease(1, 64).mask());
+        resize(576);
+        assertEquals(640, heap.slotCount());
         for (int checkpoint = 0; checkpoint < 8; checkpoint++) {
             checkpointAndReplay();
-            assertFalse(heap.live().get(Refs.slot(first)));
+            assertEquals(0, heap.live().word(0));
         }
     }
 
@@ -114,12 +109,5 @@ class FreeSlotsTest {
     private void run(Consumer<Heap> change) {
         change.accept(heap);
         log.add(change);
-    }
-
-    private static byte[] contents(Heap of) {
-        Writer all = new Writer();
-        of.writeHead(all);
-        of.writeSlots(all);
-        return all.toArray();
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.heap;
 
+import static io.driftwood.heap.RunsTest.contents;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Reader;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -31,13 +32,6 @@ class HeapTest {
         long ref = heap.create();
         heap.replace(Refs.slot(ref), image.array(), 0, image.length());
         return ref;
-    }
-
-    private static byte[] contents(Heap of) {
-        Writer all = new Writer();
-        of.writeHead(all);
-        for (int slot = 0; slot < of.slotCount(); slot++) of.writeSlot(slot, all);
-        return all.toArray();
     }
 
     @Test
@@ -131,15 +125,13 @@ class HeapTest {
     }
 
     @Test
-    void aSlotIsRetiredRatherThanRepeatAGeneration() {
-        long first = heap.create();
-        long ref = first;
-        for (int i = 0; i < (1 << 20) + 10; i++) {
-            heap.free(Refs.slot(ref));
-            ref = heap.create();
-            assertFalse(heap.contains(first));
+    void aWordIsRetiredRatherThanRepeatAGeneration() {
+        for (int generation = 1; generation < 1 << Refs.COUNT_BITS; generation++) {
+            assertEquals(new RefWord(0, generation, -1), heap.lease(1, 64));
+            heap.free(0, -1);
         }
-        assertEquals(2, heap.slotCount());
+        assertEquals(new RefWord(1, 1, -1), heap.lease(1, 64));
+        assertEquals(new RefWord(2, 1, -1), heap.lease(2, 64));
     }
 
     @Test
@@ -206,26 +198,15 @@ class HeapTest {
     }
 
     private void assertSnapshotIsOfOneInstant(Runnable change) {
-        byte[] before = replicated(heap);
+        byte[] before = contents(heap);
         Writer out = new Writer();
         heap.writeHead(out);
         HeapSnapshot snapshot = heap.beginSnapshot();
         while (snapshot.write(out, 2000)) for (int i = 0; i < 10; i++) change.run();
 
         Heap copy = new Heap(1);
-        Reader in = Reader.of(out.toArray());
-        copy.readHead(in);
-        while (in.hasMore()) copy.readSlot(in);
-        assertArrayEquals(before, replicated(copy));
+        RunsTest.load(out, copy);
+        assertArrayEquals(before, contents(copy));
         copy.close();
-    }
-
-    /** H6: of the free slots in a word, only the highest generation counts. */
-    private static byte[] replicated(Heap of) {
-        Writer all = new Writer();
-        of.writeHead(all);
-        for (int slot = 0; slot < of.slotCount(); slot++) if (of.live().get(slot)) of.writeSlot(slot, all);
-        of.writeSlots(all);
-        return all.toArray();
     }
 }

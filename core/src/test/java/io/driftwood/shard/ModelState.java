@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the {@link ShardModel} knows, in ordinary collections of values that never change. */
@@ -25,7 +26,7 @@ final class ModelState {
     private final long limitBytes;
 
     /** Shared by all copies: a request that fails has still used up the references that it was given (H1). */
-    private final SlotTable slots;
+    private final ModelSlots slots;
 
     final TreeMap<Long, ModelObject> objects = new TreeMap<>();
     final TreeMap<String, Long> roots = new TreeMap<>();
@@ -47,6 +48,12 @@ final class ModelState {
     /** Every reference in the outbox. The other shard never acknowledges it. */
     final List<Long> posted = new ArrayList<>();
 
+    /** What each object counts for, besides its slot. */
+    private final TreeMap<Long, Integer> cells = new TreeMap<>();
+
+    /** The objects that were leased with a cell. */
+    private final Set<Long> sizedBlanks = new HashSet<>();
+
     private final BitSet liveSlots = new BitSet();
     boolean isLockingToUnlink;
     private boolean isCallingOff;
@@ -56,39 +63,11 @@ final class ModelState {
 
     record Departure(long object, long home, Move.Stage stage) {}
 
-    /** References are given out by next fit, which is what makes them easy to guess. */
-    private static final class SlotTable {
-        final List<Integer> generations = new ArrayList<>();
-        int cursor;
-
-        int next(BitSet live) {
-            int end = generations.size();
-            if (live.nextClearBit(cursor) < end) return live.nextClearBit(cursor);
-            return end - live.cardinality() > end / 8 ? live.nextClearBit(0) : end;
-        }
-
-        /** H6: as the cursor enters a word, its free slots all take the highest generation among them. */
-        long take(BitSet live) {
-            int slot = next(live);
-            if (slot == generations.size()) generations.add(0);
-            if (slot / 64 != cursor / 64) {
-                int[] free = IntStream.range(slot / 64 * 64, Math.min(generations.size(), slot / 64 * 64 + 64))
-                        .filter(each -> !live.get(each))
-                        .toArray();
-                int highest = IntStream.of(free).map(generations::get).max().orElseThrow();
-                for (int each : free) generations.set(each, highest);
-            }
-            cursor = slot;
-            generations.set(slot, generations.get(slot) + 1);
-            return Refs.of(Rig.SHARD, slot, generations.get(slot));
-        }
-    }
-
     ModelState(long limitBytes) {
-        this(limitBytes, new SlotTable());
+        this(limitBytes, new ModelSlots());
     }
 
-    private ModelState(long limitBytes, SlotTable slots) {
+    private ModelState(long limitBytes, ModelSlots slots) {
         this.limitBytes = limitBytes;
         this.slots = slots;
     }
@@ -106,6 +85,8 @@ final class ModelState {
         copy.prepared.putAll(prepared);
         copy.committed.addAll(committed);
         copy.posted.addAll(posted);
+        copy.cells.putAll(cells);
+        copy.sizedBlanks.addAll(sizedBlanks);
         copy.liveSlots.or(liveSlots);
         copy.departures = departures;
         copy.clockMs = clockMs;
@@ -118,32 +99,58 @@ final class ModelState {
     }
 
     long create() {
-        charge(8 + ObjectLayout.BLANK_BYTES);
-        long ref = slots.take(liveSlots);
-        liveSlots.set(slots.cursor);
-        objects.put(ref, ModelObject.empty(ObjectLayout.BLANK, 0, 0));
-        return ref;
+        RefWord one = lease(SizeClasses.UNSIZED, 1);
+        return one.ref(Rig.SHARD, Long.numberOfTrailingZeros(one.mask()));
+    }
+
+    /** Makes from 1 to {@code most} blanks of one word. If there is no room for so many, it uses up no reference. */
+    RefWord lease(int sizeClass, int most) {
+        int cell = sizeClass == SizeClasses.UNSIZED ? ObjectLayout.BLANK_BYTES : SizeClasses.cellBytes(sizeClass);
+        charge(most * (8 + cell));
+        RefWord leased = slots.take(sizeClass, most, liveSlots);
+        charge((leased.count() - most) * (8 + cell));
+        for (long bits = leased.mask(); bits != 0; bits &= bits - 1) {
+            long ref = leased.ref(Rig.SHARD, Long.numberOfTrailingZeros(bits));
+            liveSlots.set(Refs.slot(ref));
+            objects.put(ref, ModelObject.empty(ObjectLayout.BLANK, 0, 0));
+            cells.put(ref, cell);
+            if (sizeClass != SizeClasses.UNSIZED) sizedBlanks.add(ref);
+        }
+        return leased;
     }
 
     /** The reference that an object will get if so many others are made first. */
     long predict(int others) {
-        var table = new SlotTable();
-        table.generations.addAll(slots.generations);
-        table.cursor = slots.cursor;
-        var future = new ModelState(Long.MAX_VALUE, table);
+        var future = new ModelState(Long.MAX_VALUE, slots.copy());
         future.liveSlots.or(liveSlots);
         for (int i = 0; i < others; i++) future.create();
         return future.create();
     }
 
     long put(long ref, ModelObject object) {
-        charge(cellBytes(object) - cellBytes(get(ref)));
+        int more = growth(ref, object);
+        charge(more);
+        cells.merge(ref, more, Integer::sum);
         objects.put(ref, object);
         return ref;
     }
 
+    /** The room that the object has, or that the blank has claimed. */
+    int cell(long ref) {
+        return requireNonNull(cells.get(ref));
+    }
+
+    /** An object keeps the cell that it was leased with until it outgrows it, or shrinks. */
+    int growth(long ref, ModelObject next) {
+        boolean hasCell = get(ref).type() != ObjectLayout.BLANK || sizedBlanks.contains(ref);
+        int more = cellBytes(next) - cell(ref);
+        return more < 0 && hasCell && cellBytes(next) >= get(ref).bytes() ? 0 : more;
+    }
+
     void free(long ref) {
-        charge(-8 - cellBytes(get(ref)));
+        charge(-8 - cell(ref));
+        cells.remove(ref);
+        sizedBlanks.remove(ref);
         objects.remove(ref);
         liveSlots.clear(Refs.slot(ref));
     }
@@ -223,7 +230,9 @@ final class ModelState {
 
     /** As {@link #put}, for what cannot be refused. */
     void force(long ref, ModelObject object) {
-        bytes += cellBytes(object) - cellBytes(get(ref));
+        int more = growth(ref, object);
+        bytes += more;
+        cells.merge(ref, more, Integer::sum);
         objects.put(ref, object);
     }
 

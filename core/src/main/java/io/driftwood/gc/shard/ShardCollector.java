@@ -36,7 +36,6 @@ public final class ShardCollector {
     private final GcCounters counters;
     private final SatbBarrier barrier;
     private final EdgeWriter edges;
-    private final Reader ahead = new Reader();
     private @Nullable LeaderCollector leader;
     private int compactionsPutOff;
 
@@ -213,8 +212,6 @@ public final class ShardCollector {
         if (record.i64() != state.cycle() || state.phase().isOver()) return;
         state.beginSweeping();
         int first = record.i32();
-        ahead.wrap(record.array(), record.position(), record.remaining());
-        for (int word = first; ahead.hasMore(); word++) heap.prepareToFree(word, garbage(word, ahead.i64()));
         for (int word = first; record.hasMore(); word++) {
             long garbage = garbage(word, record.i64());
             counters.freedBySweeps += Long.bitCount(garbage);

@@ -1,0 +1,205 @@
+package io.driftwood.heap;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
+
+/**
+ * Where each slot's object lies. None of this is replicated, but for each object's generation and the size of its cell.
+ *
+ * <p>A word's 64 cells are one block of {@link Pages}. A cell of a live slot is one of these:
+ *
+ * <pre>
+ * direct:    generation:i32 image padding                           the padding is zero, unless it is a blank
+ * indirect:  | place: 36 | unused: 3 | one: 1 | generation: 24 |    the image is at that place in the pages
+ * </pre>
+ *
+ * In a run, an object is direct exactly if it has the run's size. In a table, all are indirect. A free slot's cell may
+ * hold anything, and keeps what it had until it is used again.
+ */
+final class Cells {
+    /** The room in each cell of a table. It is also the size of a blank that has no class. */
+    static final int NO_ROOM = 0;
+
+    private static final int TABLE_STRIDE = Long.BYTES;
+    private static final int STRIDE_BITS = 10;
+    private static final int PLACE_SHIFT = 28;
+    private static final long INDIRECT = 1L << Refs.GENERATION_BITS;
+    private static final long BLANK_HEADER = ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0);
+
+    /** Stands in for the cell of any free slot, which so looks like a blank. */
+    private static final long FREE_CELL = Memory.allocate(TABLE_STRIDE + Pages.SLACK_BYTES);
+
+    static {
+        Memory.putLong(FREE_CELL, pointer(Pages.BLANK, 0));
+    }
+
+    private final Words words;
+    private final Pages pages;
+    private final Bitmap live;
+
+    Cells(Words words, Pages pages, Bitmap live) {
+        this.words = words;
+        this.pages = pages;
+        this.live = live;
+    }
+
+    /** The slot must be live, or held by a snapshot. So it must for all that follows from this. */
+    long cell(int slot) {
+        long geometry = words.get(Words.GEOMETRY, slot >>> 6);
+        return (geometry >>> STRIDE_BITS) + (long) stride(geometry) * (slot & 63);
+    }
+
+    /** As {@link #cell}, for any slot. */
+    long cellOrFree(int slot) {
+        return live.get(slot) ? cell(slot) : FREE_CELL;
+    }
+
+    private static int stride(long geometry) {
+        return (int) geometry & ((1 << STRIDE_BITS) - 1);
+    }
+
+    private static int strideFor(int room) {
+        return room == NO_ROOM ? TABLE_STRIDE : Tags.BYTES + room;
+    }
+
+    /** The size of the objects in this word's run, or {@link #NO_ROOM} if it has none. */
+    int room(int word) {
+        int stride = stride(words.get(Words.GEOMETRY, word));
+        return stride <= TABLE_STRIDE ? NO_ROOM : stride - Tags.BYTES;
+    }
+
+    /** Whether the word has cells, and they have this much room. */
+    boolean has(int word, int room) {
+        return stride(words.get(Words.GEOMETRY, word)) == strideFor(room);
+    }
+
+    long indirect(int word) {
+        return words.get(Words.INDIRECT, word);
+    }
+
+    int generation(int slot) {
+        return Tags.generation(Memory.getInt(cell(slot)));
+    }
+
+    /** An indirect cell is told by its own bits, so that finding an object needs only one column of {@link Words}. */
+    private static boolean isDirect(long start) {
+        return (start & INDIRECT) == 0;
+    }
+
+    long image(int slot) {
+        return imageIn(cell(slot));
+    }
+
+    long imageIn(long cell) {
+        long start = Memory.getLong(cell);
+        return isDirect(start) ? cell + Tags.BYTES : pages.address(start >>> PLACE_SHIFT);
+    }
+
+    /** The room that the object has, wherever it lies. */
+    int size(int slot) {
+        long start = Memory.getLong(cell(slot));
+        return isDirect(start) ? room(slot >>> 6) : pages.cellBytesAt(start >>> PLACE_SHIFT);
+    }
+
+    /** Puts blanks of the word's own size in these free cells. */
+    void putBlanks(int word, long bits, int generation) {
+        long first = cell(64 * word);
+        long stride = stride(words.get(Words.GEOMETRY, word));
+        for (long left = bits; left != 0; left &= left - 1) {
+            long cell = first + stride * Long.numberOfTrailingZeros(left);
+            if (stride == TABLE_STRIDE) {
+                Memory.putLong(cell, pointer(Pages.BLANK, generation));
+            } else {
+                Memory.putInt(cell, generation);
+                Memory.putLong(cell + Tags.BYTES, BLANK_HEADER);
+            }
+        }
+        if (stride == TABLE_STRIDE) words.setBits(Words.INDIRECT, word, bits);
+    }
+
+    private static long pointer(long place, int generation) {
+        return (place << PLACE_SHIFT) | INDIRECT | generation;
+    }
+
+    /** Finds so much room for a slot that has none, and returns where its image is to be written. */
+    long place(int slot, int generation, int size) {
+        long cell = cell(slot);
+        if (size != NO_ROOM && size == room(slot >>> 6)) {
+            Memory.putInt(cell, generation);
+            return cell + Tags.BYTES;
+        }
+        long place = size == NO_ROOM ? Pages.BLANK : pages.allocate(size);
+        Memory.putLong(cell, pointer(place, generation));
+        words.setBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+        return pages.address(place);
+    }
+
+    /** Gives back whatever room the object has outside its cell. */
+    void release(int slot) {
+        long start = Memory.getLong(cell(slot));
+        if (isDirect(start)) return;
+        pages.free(start >>> PLACE_SHIFT);
+        words.clearBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+    }
+
+    /** Gives the word new cells with this much room, and moves its live objects to where they then belong. */
+    void rebuild(int word, int room) {
+        long oldBlock = words.get(Words.BLOCK, word);
+        long oldFirst = cell(64 * word);
+        int oldRoom = room(word);
+        long block = pages.allocate(64 * strideFor(room));
+        words.put(Words.BLOCK, word, block);
+        words.put(Words.GEOMETRY, word, (pages.address(block) << STRIDE_BITS) | strideFor(room));
+        words.put(Words.INDIRECT, word, 0);
+        for (long bits = live.word(word); bits != 0; bits &= bits - 1) {
+            int bit = Long.numberOfTrailingZeros(bits);
+            carryOver(oldFirst + (long) strideFor(oldRoom) * bit, oldRoom, 64 * word + bit);
+        }
+        pages.free(oldBlock);
+    }
+
+    private void carryOver(long oldCell, int oldRoom, int slot) {
+        long start = Memory.getLong(oldCell);
+        int generation = Tags.generation((int) start);
+        if (isDirect(start)) {
+            Memory.copy(oldCell + Tags.BYTES, place(slot, generation, oldRoom), oldRoom);
+            return;
+        }
+        int size = pages.cellBytesAt(start >>> PLACE_SHIFT);
+        if (size != NO_ROOM && size == room(slot >>> 6)) {
+            move(slot, start, size);
+        } else {
+            Memory.putLong(cell(slot), start);
+            words.setBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+        }
+    }
+
+    private void move(int slot, long pointer, int size) {
+        long from = pointer >>> PLACE_SHIFT;
+        Memory.copy(pages.address(from), place(slot, Tags.generation((int) pointer), size), size);
+        pages.free(from);
+    }
+
+    /** Moves an indirect object if its page is being emptied, and returns how many bytes that took. */
+    int evacuate(int slot) {
+        long pointer = Memory.getLong(cell(slot));
+        if (!pages.isEvacuating(pointer >>> PLACE_SHIFT)) return 0;
+        int size = pages.cellBytesAt(pointer >>> PLACE_SHIFT);
+        move(slot, pointer, size);
+        return size;
+    }
+
+    boolean isEvacuating(int word) {
+        return pages.isEvacuating(words.get(Words.BLOCK, word));
+    }
+
+    /** Gives back the cells of a word, if it has any. */
+    void drop(int word) {
+        check(live.word(word) == 0, "only an empty word is left without cells");
+        pages.free(words.get(Words.BLOCK, word));
+        words.put(Words.BLOCK, word, Pages.BLANK);
+        words.put(Words.GEOMETRY, word, 0);
+    }
+}

@@ -1,0 +1,113 @@
+package io.driftwood.heap;
+
+import java.util.function.IntConsumer;
+
+/**
+ * Makes the memory that one size of object has left idle useful to the others, or gives it back. It goes over the words
+ * twice, in slices. The first pass turns sparse runs into tables, which leaves holes in the pages that the runs were cut
+ * from. The second empties the pages that are sparse then.
+ */
+final class Compactor {
+    /** A run with more objects than this wastes less than the fifth that is tolerated. */
+    private static final int MAX_IN_SPARSE_RUN = 52;
+
+    private static final int SLICE_BYTES = 48 << 10;
+
+    /** What it counts as, in bytes copied, to look at a word or an object. */
+    private static final int LOOK_BYTES = 32;
+
+    private enum Stage {
+        IDLE,
+        SHRINKING_RUNS,
+        EMPTYING_PAGES
+    }
+
+    private final Words words;
+    private final Pages pages;
+    private final Cells cells;
+    private final Bitmap live;
+    private final IntConsumer beforeRebuild;
+
+    private Stage stage = Stage.IDLE;
+    private int nextSlot;
+    private long peakBytes;
+    private boolean grewWhileWasteful;
+
+    /** The least waste since the last compaction, which could do nothing about so much. */
+    private long stubbornBytes;
+
+    /** @param beforeRebuild is told of a word whose free cells are about to be lost */
+    Compactor(Words words, Pages pages, Cells cells, Bitmap live, IntConsumer beforeRebuild) {
+        this.words = words;
+        this.pages = pages;
+        this.cells = cells;
+        this.live = live;
+        this.beforeRebuild = beforeRebuild;
+    }
+
+    /**
+     * Under steady churn compaction is not worth its while, since the holes that a sweep leaves are about to be filled.
+     * It is when one size takes the heap past its peak while another has room to spare, or when half of it lies idle.
+     */
+    boolean isWanted(long neededBytes) {
+        if (stage != Stage.IDLE) return true;
+        long wasteBytes = pages.residentBytes() - neededBytes;
+        stubbornBytes = Math.min(stubbornBytes, wasteBytes);
+        grewWhileWasteful |= pages.residentBytes() > peakBytes && isOver(5, wasteBytes);
+        peakBytes = Math.max(peakBytes, pages.residentBytes());
+        return grewWhileWasteful || isOver(2, wasteBytes);
+    }
+
+    private boolean isOver(int share, long wasteBytes) {
+        long toleratedBytes = pages.residentBytes() / share + (1 << 20);
+        return wasteBytes > toleratedBytes && wasteBytes - stubbornBytes > toleratedBytes / 4;
+    }
+
+    void slice(long neededBytes) {
+        if (stage == Stage.IDLE) stage = Stage.SHRINKING_RUNS;
+        if (!pages.chooseSparse()) return;
+        for (int cost = 0; cost < SLICE_BYTES && nextSlot >>> 6 < words.count(); cost += LOOK_BYTES)
+            cost += stage == Stage.SHRINKING_RUNS ? shrinkNextRun() : evacuateNext();
+        if (nextSlot >>> 6 < words.count()) return;
+        nextSlot = 0;
+        if (stage == Stage.SHRINKING_RUNS) {
+            stage = Stage.EMPTYING_PAGES;
+            pages.beginCompaction();
+        } else {
+            stage = Stage.IDLE;
+            grewWhileWasteful = false;
+            peakBytes = pages.residentBytes();
+            stubbornBytes = peakBytes - neededBytes;
+        }
+    }
+
+    private int shrinkNextRun() {
+        int word = nextSlot >>> 6;
+        nextSlot += 64;
+        int room = cells.room(word);
+        if (live.word(word) == 0) {
+            beforeRebuild.accept(word);
+            cells.drop(word);
+            return 8 * room;
+        }
+        boolean isSparse = Long.bitCount(live.word(word) & ~cells.indirect(word)) <= MAX_IN_SPARSE_RUN;
+        return room != Cells.NO_ROOM && isSparse ? rebuild(word, Cells.NO_ROOM) : 0;
+    }
+
+    /** Moves the next indirect object if it must go, and after a word's last, the word's own cells. */
+    private int evacuateNext() {
+        int word = nextSlot >>> 6;
+        long indirect = cells.indirect(word) & (-1L << nextSlot);
+        int slot = 64 * word + Math.min(63, Long.numberOfTrailingZeros(indirect));
+        nextSlot = slot + 1;
+        int cost = indirect == 0 ? 0 : cells.evacuate(slot);
+        return nextSlot >>> 6 > word && cells.isEvacuating(word) ? cost + rebuild(word, cells.room(word)) : cost;
+    }
+
+    private int rebuild(int word, int room) {
+        int cost = Math.max(8, Long.bitCount(live.word(word))) * (LOOK_BYTES + cells.room(word));
+        beforeRebuild.accept(word);
+        cells.rebuild(word, room);
+        return cost;
+    }
+}

@@ -1,0 +1,98 @@
+package io.driftwood.heap;
+
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
+import io.driftwood.wire.Writer;
+
+/**
+ * A heap's words and objects in a checkpoint. A record begins with {@code | kind: 6 | number: 26 |}, and each word's
+ * own record comes before any of its objects.
+ *
+ * <pre>
+ * OBJECT  slot  tag:i32 image                          the tag's class is that of its cell, or 0 if it has none
+ * TABLE   word  tag:i32 frozen:i64
+ * RUN     word  tag:i32 frozen:i64                     the same, of a word that was worth a run to the writer
+ * CELLS   word  class:u8 slots:i64 (generation:i32 image padding)...       as they lie in a run
+ * </pre>
+ */
+final class HeapRecords {
+    static final int WORD_BYTES = 16;
+
+    /** Where the image begins in an OBJECT record. */
+    static final int IMAGE_OFFSET = 8;
+
+    /** Fewer would take more bytes in a CELLS record than they count for in {@link Heap#bytes}. */
+    static final int MIN_CELLS = 4;
+
+    private static final int OBJECT = 0;
+    private static final int TABLE = Refs.MAX_SLOTS;
+    private static final int RUN = 2 * Refs.MAX_SLOTS;
+    private static final int CELLS = 3 * Refs.MAX_SLOTS;
+
+    private HeapRecords() {}
+
+    static void writeWord(int word, int tag, long frozen, boolean hasRun, Writer out) {
+        out.i32((hasRun ? RUN : TABLE) | word).i32(tag).i64(frozen);
+    }
+
+    static void writeObject(Cells cells, int slot, Writer out) {
+        int size = cells.size(slot);
+        int sizeClass = size == Cells.NO_ROOM ? SizeClasses.UNSIZED : SizeClasses.of(size);
+        StoredImages.copy(cells.image(slot), out.i32(OBJECT | slot).i32(Tags.of(sizeClass, cells.generation(slot))));
+    }
+
+    /** The slots are direct, and none is a blank, whose padding could be anything. */
+    static void writeCells(Cells cells, int word, long bits, Writer out) {
+        int stride = Tags.BYTES + cells.room(word);
+        out.i32(CELLS | word).u8(SizeClasses.of(cells.room(word))).i64(bits);
+        int at = out.reserve(stride * Long.bitCount(bits));
+        while (bits != 0) {
+            int first = Long.numberOfTrailingZeros(bits);
+            int bytes = stride * Long.numberOfTrailingZeros(~(bits >>> first));
+            Memory.copyOut(cells.cell(64 * word + first), out.array(), at, bytes);
+            at += bytes;
+            // The carry clears the lowest stretch of ones.
+            bits &= bits + (1L << first);
+        }
+    }
+
+    static void read(Reader in, Heap heap) {
+        int head = in.i32();
+        int number = head & (Refs.MAX_SLOTS - 1);
+        switch (head - number) {
+            case OBJECT -> {
+                int tag = in.i32();
+                int room = room(Tags.sizeClass(tag));
+                heap.restoreObject(
+                        number, Tags.generation(tag), room, in.array(), in.position(), ObjectLayout.skip(in));
+            }
+            case TABLE, RUN -> {
+                int tag = in.i32();
+                int room = room(Tags.sizeClass(tag));
+                heap.restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
+            }
+            case CELLS -> readCells(number, in, heap);
+            default -> throw new MalformedException("no record of a heap begins with " + head);
+        }
+    }
+
+    private static void readCells(int word, Reader in, Heap heap) {
+        int room = room(in.u8());
+        for (long bits = in.i64(); bits != 0; bits &= bits - 1) {
+            int generation = in.i32();
+            int at = in.position();
+            int size = ObjectLayout.skip(in);
+            if (size > room || word >= heap.words()) throw new MalformedException("a bad cell in word " + word);
+            in.skip(room - size);
+            heap.restoreObject(64 * word + Long.numberOfTrailingZeros(bits), generation, room, in.array(), at, size);
+        }
+    }
+
+    private static int room(int sizeClass) {
+        if (!SizeClasses.isValid(sizeClass)) throw new MalformedException("there is no size class " + sizeClass);
+        return SizeClasses.cellBytes(sizeClass);
+    }
+}
