@@ -42,7 +42,6 @@ class ClientReadQuorumTest {
         number = stage.one(MessageType.PROVISIONAL_READ).number();
         Writer value = outcome(Outcome.OK, 7);
         Writer reply = frame(MessageType.PROVISIONAL_REPLY, 1)
-                .i64(5)
                 .longs(new long[] {22, 33})
                 .i64(number);
         stage.deliver(1, reply.raw(value.array(), 0, value.length()));

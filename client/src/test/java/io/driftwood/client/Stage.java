@@ -22,6 +22,7 @@ import io.driftwood.wire.message.PongMessage;
 import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ import java.util.random.RandomGenerator;
 final class Stage implements Loop {
     static final long MS = 1_000_000;
     static final int PROGRAM = 7;
+    static final long TERM = 5;
 
     final Driftwood heap;
     final Set<Integer> down = new HashSet<>();
@@ -122,7 +124,9 @@ final class Stage implements Loop {
     }
 
     static Writer frame(MessageType type, int group) {
-        return new Writer().begin(type, group);
+        Writer frame = new Writer().begin(type, group);
+        if (type.isReply()) new ReplyHeader().set(TERM, Milestone.NONE).write(frame);
+        return frame;
     }
 
     static Writer image(long... refs) {
@@ -290,7 +294,7 @@ final class Stage implements Loop {
                             .i32(leaders[group])
                     : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
                             .i64(isPing ? frame.number() : latestMap);
-            if (!isPing && leaders[group] == at) answer.i32(0); // no shortages
+            if (!isPing && leaders[group] == at) Milestone.NONE.write(answer.i32(0)); // no shortages
             answer(at, answer);
             return true;
         }

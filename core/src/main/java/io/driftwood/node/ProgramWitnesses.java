@@ -8,7 +8,6 @@ import io.driftwood.raft.log.LogPosition;
 import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.RestartedMessage;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +46,7 @@ final class ProgramWitnesses {
         }
         LogPosition committed = leader.committed();
         Milestone reached = new Milestone(committed.past(), committed.index());
-        if (leader.id() == Refs.DIRECTORY) {
-            if (reached.isAfter(seen)) from.send(new CommittedMessage(reached).frame(out, leader.id()));
-            return false;
-        }
-        if (reached.past() == seen.past()) return false;
+        if (leader.id() == Refs.DIRECTORY || reached.past() == seen.past()) return false;
         // F8: only another group may be able to tell that the program is of a time that was undone.
         from.send(new RestartedMessage(reached, loop.nanoTime() - startedNs).frame(out, leader.id()));
         return true;

@@ -229,7 +229,6 @@ public final class ServerNode implements Actor {
             return;
         }
         if (witnesses.turnAway(group(group), program, seen, from)) return;
-        if (seen != null) shard.keepInformed(program, from, seen);
         if (type == MessageType.FENCE)
             shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
         else shard.fromProgram(type, program, from, body);

@@ -4,13 +4,14 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.NativeQueue;
-import io.driftwood.platform.Link;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * which found no room even to say how they ended, and were all BUSY.
  */
 final class ClientSessions {
-    private static final int REPLY_HEAD_BYTES = 11;
+    private static final int REPLY_HEAD_BYTES = 11 + ReplyHeader.BYTES;
     private static final int UNRUN_BYTES = 5;
 
     private static final int MAX_IDLE_BYTES = 512 << 10;
@@ -63,8 +64,8 @@ final class ClientSessions {
     }
 
     /** Sends the reply that was begun, and keeps it. It ends with so many requests that were not run. */
-    void endReply(ClientSession session, long number, int unrun, @Nullable Link to) {
-        if (to != null) to.send(reply);
+    void endReply(ClientSession session, long number, int unrun, @Nullable Consumer<Writer> to) {
+        if (to != null) to.accept(reply);
         reply.truncate(reply.length() - UNRUN_BYTES * unrun).i32(unrun);
         session.lastWrite = number;
         keep(session, number, reply.array(), REPLY_HEAD_BYTES, reply.length() - REPLY_HEAD_BYTES);
@@ -77,12 +78,12 @@ final class ClientSessions {
         quota.add(session.replies.bytes() - before);
     }
 
-    void resend(ClientSession session, long number, Link to) {
+    void resend(ClientSession session, long number, Consumer<Writer> to) {
         if (!session.replies.copy(number, beginReply(number))) return;
         int unrun = Bytes.i32(reply.array(), reply.length() - 4);
         reply.truncate(reply.length() - 4);
         for (; unrun > 0; unrun--) reply.code(Outcome.BUSY).i32(0);
-        to.send(reply);
+        to.accept(reply);
         reply.reset(MAX_IDLE_BYTES);
     }
 

@@ -18,7 +18,6 @@ import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceAckMessage;
 import io.driftwood.wire.message.MarkAckMessage;
@@ -27,6 +26,7 @@ import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.PassedReplyMessage;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.ReadMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import io.driftwood.wire.message.RootUpdateAckMessage;
 import io.driftwood.wire.message.RootUpdateMessage;
@@ -34,6 +34,7 @@ import io.driftwood.wire.message.WatchMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ final class RequestHandler {
     private final Reader peek = new Reader();
     private final Account readAccount;
     private final Writer out = new Writer();
-    private final Writer progress = new Writer();
+    private final ReplyHeader header = new ReplyHeader();
     private final ReadMessage readMessage = new ReadMessage();
     private final WriteMessage writeMessage = new WriteMessage();
     private final ReplyMessage reply = new ReplyMessage();
@@ -86,13 +87,9 @@ final class RequestHandler {
     long requests;
 
     /** What this leader knows of a program beyond its {@link ClientSession}. */
-    static final class ClientConnection {
+    private final class ClientConnection implements Consumer<Writer> {
         Link link;
         long lastProposed;
-
-        /** F7: null unless the program keeps track. */
-        @Nullable
-        Milestone told;
 
         /** Frames that have not run yet. A tiny one can cost milliseconds, so their bytes are no bound. */
         int readsWaiting;
@@ -106,6 +103,11 @@ final class RequestHandler {
 
         ClientConnection(Link link) {
             this.link = link;
+        }
+
+        @Override
+        public void accept(Writer frame) {
+            reply(link, frame);
         }
     }
 
@@ -152,19 +154,11 @@ final class RequestHandler {
         }
     }
 
-    /** It goes by the program's word, and not by what was sent, which may have been lost. */
-    void keepInformed(int program, Link from, Milestone seen) {
-        ClientConnection client = state.collector.isFenced(program) ? null : admit(program, from);
-        if (client != null) client.told = seen;
-    }
-
-    private void inform(@Nullable ClientConnection client, Link to) {
-        if (client == null || client.told == null) return;
+    private void reply(Link to, Writer frame) {
         LogPosition committed = group.committed();
-        Milestone reached = new Milestone(committed.past(), committed.index());
-        if (!reached.isAfter(client.told)) return;
-        client.told = reached;
-        to.send(new CommittedMessage(reached).frame(progress, shard));
+        header.set(group.term(), new Milestone(committed.past(), committed.index()))
+                .stamp(frame);
+        to.send(frame);
     }
 
     private MessageType servedAs(MessageType type, boolean isEmpty) {
@@ -236,13 +230,12 @@ final class RequestHandler {
             number = ClientRootSet.UNNUMBERED;
             new PassedReplyMessage(peekAt(body).rest()).frame(out, shard);
         } else if (type == MessageType.PROVISIONAL_READ)
-            provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
+            provisionalReply.set(group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         requests += interpreter.run(
                 body, program, kind, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
-        inform(clients.get(program), from);
-        from.send(out);
+        reply(from, out);
         out.reset(MAX_IDLE_BYTES);
         interpreter.passedOn().send(program, routes);
     }
@@ -272,8 +265,7 @@ final class RequestHandler {
             if (state.collector.boundary().lacksProgram(program)) {
                 propose(program, client, body);
             } else {
-                inform(client, from);
-                state.sessions.resend(session, number, from);
+                state.sessions.resend(session, number, client);
             }
             return;
         }
@@ -345,12 +337,11 @@ final class RequestHandler {
 
     /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
     @Nullable
-    Link applying(int program) {
+    Consumer<Writer> applying(int program) {
         ClientConnection client = clients.get(program);
         if (client == null) return null;
         client.writesWaiting--;
-        inform(client, client.link);
-        return client.link;
+        return client;
     }
 
     ClientRootSet clientRoots(int program) {

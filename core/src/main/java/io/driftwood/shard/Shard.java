@@ -12,7 +12,6 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Milestone;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
@@ -57,11 +56,6 @@ public final class Shard implements StateMachine {
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (leader != null) leader.fromProgram(type, program, from, body);
-    }
-
-    /** F7: the program has seen so much, and is to be told of more before any answer that may show it. */
-    public void keepInformed(int program, Link from, Milestone seen) {
-        if (leader != null) leader.handler.keepInformed(program, from, seen);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */
@@ -217,12 +211,12 @@ public final class Shard implements StateMachine {
         // Q3: the reply may show a new object to an absent program.
         if (state.collector.boundary().lacksProgram(program)) state.collector.forgetBoundary();
         RequestHandler handler = leader == null ? null : leader.handler;
-        Link link = handler == null ? null : handler.applying(program);
+        Consumer<Writer> replyTo = handler == null ? null : handler.applying(program);
         ClientSessions sessions = state.sessions;
         ClientSession session = sessions.open(program);
         long number = write.read(frame).number();
         if (!isNext(write, session.lastWrite)) {
-            if (link != null) sessions.resend(session, number, link);
+            if (replyTo != null) sessions.resend(session, number, replyTo);
             return;
         }
         sessions.forget(session, write.resolved());
@@ -240,7 +234,7 @@ public final class Shard implements StateMachine {
                 clientRoots,
                 sessions.quota.roomBytes(heldBytes),
                 sessions.quota.refusal(heldBytes));
-        sessions.endReply(session, number, interpreter.unrun(), link);
+        sessions.endReply(session, number, interpreter.unrun(), replyTo);
         if (handler != null) handler.wrote(program, count, state.collector.remoteCuts() - cutsBefore);
     }
 

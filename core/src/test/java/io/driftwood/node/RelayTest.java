@@ -21,6 +21,7 @@ import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinedMessage;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -119,7 +120,7 @@ class RelayTest {
         for (int number = 1; number <= Limit.TICKETS.max(); number++) issue(all, number);
         Reader reply = cluster.call(
                 cluster.addressOf(shard.leader()), Role.PROGRAM, write(shard.id(), 1, all), MessageType.REPLY);
-        reply.i64();
+        reply.skip(ReplyHeader.BYTES + Long.BYTES);
         assertEquals(Outcome.OK, Outcome.read(reply));
 
         Writer one = issue(new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0)), -1);
@@ -129,7 +130,7 @@ class RelayTest {
         List<Reader> replies = cluster.send(cluster.addressOf(shard.leader() % 3 + 1), Role.PROGRAM, frame);
         cluster.run(100 * MS);
         reply = inside(replies, MessageType.REPLY);
-        reply.i64();
+        reply.skip(ReplyHeader.BYTES + Long.BYTES);
         assertEquals(Outcome.BUSY, Outcome.read(reply));
     }
 

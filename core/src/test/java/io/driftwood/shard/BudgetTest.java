@@ -23,6 +23,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -153,7 +154,7 @@ class BudgetTest {
         for (int number = 1; number <= 9; number++) write(2, number, List.of(read(large)));
         rig.settle();
         Reader reply = Reader.of(rig.program.frames.getLast());
-        reply.skip(11);
+        reply.skip(11 + ReplyHeader.BYTES);
         assertEquals(Outcome.BUSY, Outcome.read(reply));
         assertEquals(
                 Limit.UNCLAIMED_REPLY_BYTES.reached(), Reader.of(reply.bytes()).string());

@@ -11,6 +11,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,7 +62,7 @@ class LimitsTest {
                 0,
                 List.of(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD)));
         rig.settle();
-        assertEquals(Outcome.OK.code(), rig.program.frames.getLast()[11]);
+        assertEquals(Outcome.OK.code(), rig.program.frames.getLast()[11 + ReplyHeader.BYTES]);
         assertEquals(1, rig.follower.pins().length);
     }
 
@@ -94,7 +95,7 @@ class LimitsTest {
             write(2, i + 1, i, Collections.nCopies(100, failures.get(i)));
             rig.settle();
             Reader reply = Reader.of(rig.program.frames.remove());
-            reply.skip(11);
+            reply.skip(11 + ReplyHeader.BYTES);
             List<Outcome> outcomes = new ArrayList<>();
             for (; reply.hasMore(); reply.bytes()) outcomes.add(Outcome.read(reply));
             assertTrue(Collections.frequency(outcomes, Outcome.BUSY) >= 98, outcomes::toString);

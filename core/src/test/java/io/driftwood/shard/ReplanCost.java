@@ -19,6 +19,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -345,6 +346,7 @@ final class ReplanCost implements Loop {
             int group = sent.u16();
             if (type.sender() == MessageType.Sender.NODE && type != MessageType.REPLY && type != MessageType.MARK_ACK)
                 node(group).inbox.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            if (type.isReply()) sent.skip(ReplyHeader.BYTES);
             if (type == MessageType.REPLY && sent.i64() == reserving)
                 for (sent.skip(5); sent.hasMore(); ) blanks.addLong(sent.i64());
             return true;

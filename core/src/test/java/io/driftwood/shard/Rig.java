@@ -20,6 +20,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +153,7 @@ final class Rig implements AutoCloseable {
     Reader nextReply() {
         Reader reply = Reader.of(program.frames.remove());
         assertEquals(MessageType.REPLY, MessageType.read(reply));
-        reply.skip(10);
+        reply.skip(10 + ReplyHeader.BYTES);
         return reply;
     }
 

@@ -12,6 +12,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,7 +43,7 @@ class ShortTurnsTest {
         rig.settle();
         for (long number = 2; number < 2 + FRAMES; number++) {
             Reader reply = Reader.of(rig.program.frames.remove());
-            reply.skip(3);
+            reply.skip(3 + ReplyHeader.BYTES);
             assertEquals(number, reply.i64());
         }
     }

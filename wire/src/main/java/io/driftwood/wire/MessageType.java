@@ -25,7 +25,6 @@ public enum MessageType implements Coded {
     WAKE(10, Sender.NODE),
     FENCE(44, Sender.PROGRAM),
     FENCE_ACK(45, Sender.NODE),
-    COMMITTED(51, Sender.NODE),
     RESTARTED(52, Sender.NODE),
 
     // A program and the directory
@@ -122,6 +121,11 @@ public enum MessageType implements Coded {
     @Override
     public int code() {
         return code;
+    }
+
+    /** Whether it is a leader's answer to a program's requests, and so has a {@code ReplyHeader} before its body. */
+    public boolean isReply() {
+        return this == REPLY || this == PROVISIONAL_REPLY || this == PASSED_REPLY;
     }
 
     public Sender sender() {

@@ -43,7 +43,6 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
-import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -54,6 +53,7 @@ import io.driftwood.wire.message.PassedReplyMessage;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.RenewedMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import io.driftwood.wire.message.RestartedMessage;
 import io.driftwood.wire.message.RootUpdateAckMessage;
@@ -91,6 +91,7 @@ public final class ProgramProtocol implements Actor {
     private final Consumer<ClusterMap> onMap;
     private final Consumer<CallFailure> onExpiry;
 
+    private final ReplyHeader header = new ReplyHeader();
     private final ReplyMessage reply = new ReplyMessage();
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
@@ -303,9 +304,6 @@ public final class ProgramProtocol implements Actor {
     private void handle(MessageType type, int group, Link from, Reader frame) {
         if (type == MessageType.EXPIRED) {
             expired(ExpiredMessage.read(frame));
-        } else if (type == MessageType.COMMITTED) {
-            encoder.seen.saw(group, CommittedMessage.read(frame).milestone());
-
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -337,6 +335,7 @@ public final class ProgramProtocol implements Actor {
                 sessions.setReplacedNode(null);
                 if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
                 RenewedMessage renewed = RenewedMessage.read(in);
+                encoder.seen.saw(Refs.DIRECTORY, renewed.committed());
                 sessions.shortages.update(renewed.shortages());
                 maps.heardOf(from, renewed.mapVersion());
             }
@@ -359,9 +358,10 @@ public final class ProgramProtocol implements Actor {
     }
 
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
+        if (type.isReply()) encoder.seen.saw(session.shard, header.read(in).committed());
         switch (type) {
             case REPLY -> session.replied(from, reply.read(in), in);
-            case PROVISIONAL_REPLY -> session.repliedProvisionally(from, provisionalReply.read(in), in);
+            case PROVISIONAL_REPLY -> session.repliedProvisionally(from, header, provisionalReply.read(in), in);
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));

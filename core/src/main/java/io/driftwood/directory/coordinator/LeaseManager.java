@@ -203,7 +203,7 @@ final class LeaseManager {
         LeaseState lease = lease(program);
         lease.link = from;
         lease.handles = handles;
-        send(from, new RenewedMessage(state.map().version(), shortages));
+        send(from, new RenewedMessage(state.map().version(), shortages, proposals.committed()));
     }
 
     void leave(int program, Link from, LeaveMessage message) {

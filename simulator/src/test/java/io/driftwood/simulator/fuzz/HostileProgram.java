@@ -12,6 +12,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +64,7 @@ final class HostileProgram implements Actor {
             case ROOTS ->
                 from.send(signed(MessageType.REPORTED, 0).i64(frame.i64()).i64(0));
             case REPLY -> {
+                frame.skip(ReplyHeader.BYTES);
                 answered[group] = frame.i64();
                 if (answered[group] == sentWrite[group]) lastWrite[group] = sentWrite[group];
                 // Whatever looks like one of this shard's references may come in useful.

@@ -16,6 +16,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -196,7 +197,7 @@ class MemoryBudgetTest extends ClusterCase {
             Reader answer = next(socket);
             MessageType type = MessageType.read(answer);
             if (type != MessageType.REPLY && type != MessageType.JOINED) return null;
-            answer.skip(10);
+            answer.skip(type.isReply() ? 10 + ReplyHeader.BYTES : 10);
             return answer;
         } catch (IOException lost) {
             return null;

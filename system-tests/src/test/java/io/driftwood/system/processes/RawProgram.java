@@ -8,6 +8,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,7 +74,7 @@ final class RawProgram implements AutoCloseable {
             for (MessageType type = null; type != MessageType.REDIRECT; ) {
                 Reader answer = receive(socket);
                 type = MessageType.read(answer);
-                answer.skip(2);
+                answer.skip(type.isReply() ? 2 + ReplyHeader.BYTES : 2);
                 if (type == wanted) return answer;
             }
             LockSupport.parkNanos(10_000_000);

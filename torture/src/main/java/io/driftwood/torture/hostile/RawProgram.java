@@ -15,6 +15,7 @@ final class RawProgram {
     private static final int EXPIRED = 4;
     private static final int JOINED = 14;
     private static final int JOIN_REFUSED = 32;
+    private static final int REPLY_HEADER_BYTES = 20;
 
     /** Longer than an attack and the checks that follow it. */
     private static final long LEASE_MS = 30_000;
@@ -67,7 +68,8 @@ final class RawProgram {
         while (true) {
             ByteBuffer frame = connection.receive();
             int type = frame.get();
-            if (type == wanted) return frame.position(Byte.BYTES + Short.BYTES + Long.BYTES);
+            if (type == wanted)
+                return frame.position(Byte.BYTES + Short.BYTES + (type == REPLY ? REPLY_HEADER_BYTES : 0) + Long.BYTES);
             if (type == REDIRECT || type == EXPIRED || type == JOIN_REFUSED) throw new IOException("turned away");
         }
     }

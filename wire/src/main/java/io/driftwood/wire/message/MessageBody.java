@@ -9,9 +9,11 @@ public interface MessageBody {
 
     void write(Writer out);
 
-    /** Makes the buffer into a whole frame. A program's frames need a {@link ProgramHeader} as well. */
+    /** Makes the buffer into a whole frame. A program's frames need a {@link ProgramHeader} as well, and a reply's header is left blank. */
     default Writer frame(Writer out, int group) {
-        write(out.begin(type(), group));
+        out.begin(type(), group);
+        if (type().isReply()) new ReplyHeader().write(out);
+        write(out);
         return out;
     }
 }

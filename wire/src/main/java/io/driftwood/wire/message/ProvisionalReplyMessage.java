@@ -6,22 +6,20 @@ import io.driftwood.wire.Writer;
 
 /**
  * As a {@link ReplyMessage}, from a leader that has not been confirmed. It counts once one of its quorum peers has
- * answered a term check for this number or a later one, with this term or an earlier one (R2). A flyweight.
+ * answered a term check for this number or a later one, with its header's term or an earlier one (R2). A flyweight.
  */
 public final class ProvisionalReplyMessage implements MessageBody {
-    private long term;
     private long[] quorumPeers = {};
     private long number;
 
-    public ProvisionalReplyMessage set(long term, long[] quorumPeers, long number) {
-        this.term = term;
+    public ProvisionalReplyMessage set(long[] quorumPeers, long number) {
         this.quorumPeers = quorumPeers;
         this.number = number;
         return this;
     }
 
     public ProvisionalReplyMessage read(Reader in) {
-        return set(in.i64(), in.longs(), in.i64());
+        return set(in.longs(), in.i64());
     }
 
     @Override
@@ -31,11 +29,7 @@ public final class ProvisionalReplyMessage implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(term).longs(quorumPeers).i64(number);
-    }
-
-    public long term() {
-        return term;
+        out.longs(quorumPeers).i64(number);
     }
 
     /** The incarnations of the voters, any one of which makes a majority with the leader. */

@@ -1,6 +1,7 @@
 package io.driftwood.wire.message;
 
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Writer;
@@ -10,10 +11,11 @@ import java.util.List;
  * The lease is renewed.
  *
  * @param shortages empty unless room is running out
+ * @param committed F7: how far the directory's log has got
  */
-public record RenewedMessage(long mapVersion, List<Shortage> shortages) implements MessageBody {
+public record RenewedMessage(long mapVersion, List<Shortage> shortages, Milestone committed) implements MessageBody {
     public static RenewedMessage read(Reader in) {
-        return new RenewedMessage(in.i64(), in.list(Shortage::read));
+        return new RenewedMessage(in.i64(), in.list(Shortage::read), Milestone.read(in));
     }
 
     @Override
@@ -23,6 +25,6 @@ public record RenewedMessage(long mapVersion, List<Shortage> shortages) implemen
 
     @Override
     public void write(Writer out) {
-        out.i64(mapVersion).list(shortages, Shortage::write);
+        committed.write(out.i64(mapVersion).list(shortages, Shortage::write));
     }
 }

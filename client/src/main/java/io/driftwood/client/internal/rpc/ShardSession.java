@@ -18,6 +18,7 @@ import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import io.driftwood.wire.message.RequestList;
 import io.driftwood.wire.message.TermCheckReplyMessage;
@@ -335,8 +336,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         heard(from);
     }
 
-    public void repliedProvisionally(Link from, ProvisionalReplyMessage reply, Reader in) {
-        var claim = new ClientReadQuorum.Claim(reply.term(), reply.quorumPeers());
+    public void repliedProvisionally(Link from, ReplyHeader header, ProvisionalReplyMessage reply, Reader in) {
+        var claim = new ClientReadQuorum.Claim(header.term(), reply.quorumPeers());
         RequestFrame frame = find(reply.number());
         if (frame != null && !frame.writes) {
             checkReply(in, frame.requests.size());
