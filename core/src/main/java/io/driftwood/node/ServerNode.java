@@ -32,6 +32,7 @@ import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.FenceMessage;
@@ -211,13 +212,13 @@ public final class ServerNode implements Actor {
             if (!witnesses.turnAway(group(group), program, seen, from))
                 coordinator.fromProgram(type, program, from, body);
         } else if (keys == null || forDirectory) membership.redirect(from, group);
-        else programToShard(type, group, program, seen, keys, from, body);
+        else programToShard(type, group, header.session(), seen, keys, from, body);
     }
 
     private void programToShard(
             MessageType type,
             int group,
-            int program,
+            long session,
             @Nullable Milestone seen,
             ProgramKeys keys,
             Link from,
@@ -225,13 +226,14 @@ public final class ServerNode implements Actor {
 
         Shard shard = ledShard(group);
         if (shard == null) {
-            keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, seen, keys, from, kept));
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, session, seen, keys, from, kept));
             return;
         }
+        int program = SessionId.program(session);
         if (witnesses.turnAway(group(group), program, seen, from)) return;
         if (type == MessageType.FENCE)
             shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
-        else shard.fromProgram(type, program, from, body);
+        else shard.fromProgram(type, session, from, body);
     }
 
     private void nodeToShard(MessageType type, int group, Link from, Reader body) {

@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.heap.NativeQueue;
 
-/** R5: how far one program's writes to this shard have come, and the replies that it may not have had yet. */
+/** R5: how far the writes of one of a program's loops to this shard have come, and the replies that it may not have had yet. */
 final class ClientSession {
     /** The number of the latest WRITE frame that has run. */
     long lastWrite;

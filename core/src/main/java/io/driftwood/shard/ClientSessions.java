@@ -7,16 +7,17 @@ import io.driftwood.heap.NativeQueue;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every program's {@link ClientSession} (R5; Raft thesis 6.3).
+ * Every {@link ClientSession}, by its {@link SessionId} (R5; Raft thesis 6.3).
  *
  * <p>A request of a few bytes can have megabytes of results, which every member must keep until the program has them.
  * So they are kept as objects are, off the Java heap, and a {@link ReplyQuota} bounds them (M2).
@@ -32,7 +33,7 @@ final class ClientSessions {
 
     final ReplyQuota quota;
     private final Heap heap;
-    private final Int2ObjectHashMap<ClientSession> byProgram = new Int2ObjectHashMap<>();
+    private final Long2ObjectHashMap<ClientSession> byId = new Long2ObjectHashMap<>();
     private final Writer reply = new Writer();
     private final ReplyMessage replyHead = new ReplyMessage();
     private @Nullable ReplySnapshot snapshot;
@@ -43,20 +44,20 @@ final class ClientSessions {
     }
 
     @Nullable
-    ClientSession get(int program) {
-        return byProgram.get(program);
+    ClientSession get(long id) {
+        return byId.get(id);
     }
 
     int count() {
-        return byProgram.size();
+        return byId.size();
     }
 
     int highestProgram() {
-        return Arrays.stream(programs()).max().orElse(0);
+        return Arrays.stream(ids()).mapToInt(SessionId::program).max().orElse(0);
     }
 
-    ClientSession open(int program) {
-        return byProgram.computeIfAbsent(program, (int _) -> new ClientSession());
+    ClientSession open(long id) {
+        return byId.computeIfAbsent(id, (long _) -> new ClientSession());
     }
 
     Writer beginReply(long number) {
@@ -95,28 +96,28 @@ final class ClientSessions {
     }
 
     void fenced(ExpiredPrograms fence) {
-        for (int program : programs()) if (fence.excludes(program)) forget(byProgram.remove(program), Long.MAX_VALUE);
+        for (long id : ids()) if (fence.excludes(SessionId.program(id))) forget(byId.remove(id), Long.MAX_VALUE);
     }
 
     /** In order, since the table's own differs between members. */
-    private int[] programs() {
-        int[] programs = new int[byProgram.size()];
-        var each = byProgram.keySet().iterator();
-        for (int i = 0; i < programs.length; i++) programs[i] = each.nextInt();
-        Arrays.sort(programs);
-        return programs;
+    private long[] ids() {
+        long[] ids = new long[byId.size()];
+        var each = byId.keySet().iterator();
+        for (int i = 0; i < ids.length; i++) ids[i] = each.nextLong();
+        Arrays.sort(ids);
+        return ids;
     }
 
     /** All but the replies, which go into a checkpoint through a {@link ReplySnapshot}. */
     void write(ChunkedBuffer out) {
         quota.write(out.next());
-        out.next().i32(byProgram.size());
-        for (int program : programs()) out.next().i32(program).i64(open(program).lastWrite);
+        out.next().i32(byId.size());
+        for (long id : ids()) out.next().i64(id).i64(open(id).lastWrite);
     }
 
     void read(Reader in) {
         quota.read(in);
-        for (int left = in.count(12); left > 0; left--) open(in.i32()).lastWrite = in.i64();
+        for (int left = in.count(16); left > 0; left--) open(in.i64()).lastWrite = in.i64();
     }
 
     /** Starts a checkpoint's snapshot of the replies, in place of any other. */
@@ -129,24 +130,24 @@ final class ClientSessions {
     /** The caller must write all of it, or abandon it. */
     ReplySnapshot shareReplies() {
         ReplySnapshot all = new ReplySnapshot();
-        for (int program : programs()) {
-            NativeQueue replies = open(program).replies;
-            if (!replies.isEmpty()) all.add(program, replies.share());
+        for (long id : ids()) {
+            NativeQueue replies = open(id).replies;
+            if (!replies.isEmpty()) all.add(id, replies.share());
         }
         return all;
     }
 
     /** Takes one of the replies that a {@link ReplySnapshot} wrote. */
     void readReply(Reader in) {
-        int program = in.i32();
+        long id = in.i64();
         long number = in.i64();
         int length = in.i32();
         int at = in.skip(length);
-        keep(open(program), number, in.array(), at, length);
+        keep(open(id), number, in.array(), at, length);
     }
 
     void close() {
         if (snapshot != null) snapshot.abandon();
-        for (ClientSession session : byProgram.values()) forget(session, Long.MAX_VALUE);
+        for (ClientSession session : byId.values()) forget(session, Long.MAX_VALUE);
     }
 }

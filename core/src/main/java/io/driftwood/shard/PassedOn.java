@@ -45,9 +45,9 @@ final class PassedOn {
         requests.endLength(length);
     }
 
-    void send(int program, Routes routes) {
+    void send(long session, Routes routes) {
         if (byShard.isEmpty()) return;
-        var head = new PassedReadMessage(program, budget / byShard.size());
+        var head = new PassedReadMessage(session, budget / byShard.size());
         byShard.forEach((shard, requests) -> {
             Link link = shard == Refs.DIRECTORY ? null : routes.toLeader(shard);
             if (link != null) link.send(head.frame(out, shard).raw(requests.array(), 0, requests.length()));

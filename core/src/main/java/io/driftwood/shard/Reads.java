@@ -42,11 +42,11 @@ final class Reads {
     private long spentNs;
 
     interface Server {
-        void read(int program, Link from, Reader body, MessageType type);
+        void read(long session, Link from, Reader body, MessageType type);
     }
 
     private final class Round implements Runnable {
-        /** {@code program:i32 type:u8 length:i32 body}, for each link. */
+        /** {@code session:i64 type:u8 length:i32 body}, for each link. */
         final Writer frames = new Writer();
 
         final List<Link> links = new ArrayList<>();
@@ -59,7 +59,7 @@ final class Reads {
         public void run() {
             in.wrap(frames.array(), 0, frames.length());
             while (in.hasMore()) {
-                in.skip(5);
+                in.skip(9);
                 prefetcher.add(frame.slice(in, in.i32()), ReadMessage.HEAD_BYTES);
             }
             prefetcher.fetch();
@@ -69,9 +69,9 @@ final class Reads {
         }
 
         void serveNext() {
-            int program = in.i32();
+            long session = in.i64();
             MessageType type = MessageType.read(in);
-            server.read(program, links.get(served++), frame.slice(in, in.i32()), type);
+            server.read(session, links.get(served++), frame.slice(in, in.i32()), type);
         }
 
         void recycle() {
@@ -94,12 +94,12 @@ final class Reads {
     }
 
     /** Drops the frame, and returns false, if too many are waiting. The program will send it again. */
-    boolean add(int program, Link from, Reader body, MessageType type, Priority priority) {
+    boolean add(long session, Link from, Reader body, MessageType type, Priority priority) {
         int bytes = OVERHEAD_BYTES + body.remaining();
         if (!account.tryTake(bytes, priority)) return false;
         Round round = type == MessageType.READ ? confirming : unconfirmed;
         round.chargedBytes += bytes;
-        round.frames.i32(program).code(type).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
+        round.frames.i64(session).code(type).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
         return round.links.add(from);
     }
 

@@ -9,7 +9,7 @@ import io.driftwood.wire.Reader;
  * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on.
  */
 enum RecordKind implements Coded {
-    /** {@code program:i32} and the body of a WRITE frame. */
+    /** {@code session:i64} and the body of a WRITE frame. */
     WRITE(0),
     /** The body of a MOVE frame, at the shard that it was sent to. */
     MOVE(1),
@@ -18,7 +18,7 @@ enum RecordKind implements Coded {
     COLLECTOR(3),
     /** {@code rootShard:u16 shard:u16[]}: what the leader's map says of open shards, and the log has not yet. */
     PEERS(4),
-    /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
+    /** {@code session:i64 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
     RESOLVED(5),
     /** The body of a DELIVER frame, at the shard that it was sent to. */
     DELIVER(6),
@@ -29,7 +29,7 @@ enum RecordKind implements Coded {
     /** {@code move:i64}: its destination has not saved a copy in time, and the object stays here. */
     CALL_OFF(12),
 
-    /** {@code program:i32 token:i32} and the body of a WRITE frame, whose sender showed a token. */
+    /** {@code session:i64 token:i32} and the body of a WRITE frame, whose sender showed a token. */
     WRITE_WITH_TOKEN(14),
     /** {@code cluster:i64}, the body of a STEP frame, and a bitmap of that cluster's shards. */
     ENTER_STEP(20),

@@ -6,25 +6,25 @@ import java.util.ArrayDeque;
 
 /** The replies that a shard kept at one instant, on their way into a checkpoint. They are shared, not copied. */
 final class ReplySnapshot {
-    private record Replies(int program, NativeQueue queue) {}
+    private record Replies(long session, NativeQueue queue) {}
 
     private final ArrayDeque<Replies> left = new ArrayDeque<>();
 
-    void add(int program, NativeQueue share) {
-        left.add(new Replies(program, share));
+    void add(long session, NativeQueue share) {
+        left.add(new Replies(session, share));
     }
 
     boolean isEmpty() {
         return left.isEmpty();
     }
 
-    /** Appends at least one {@code program:i32 number:i64 length:i32 reply}, and as many more as fit. */
+    /** Appends at least one {@code session:i64 number:i64 length:i32 reply}, and as many more as fit. */
     void write(Writer out, int targetBytes) {
         long end = (long) out.length() + targetBytes;
         do {
             Replies next = left.getFirst();
             long number = next.queue.firstKey();
-            next.queue.copy(number, out.i32(next.program).i64(number).i32(next.queue.firstLength()));
+            next.queue.copy(number, out.i64(next.session).i64(number).i32(next.queue.firstLength()));
             next.queue.dropThrough(number);
             if (next.queue.isEmpty()) left.remove();
         } while (!left.isEmpty() && out.length() + left.getFirst().queue.firstLength() < end);

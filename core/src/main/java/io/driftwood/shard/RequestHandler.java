@@ -17,6 +17,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceAckMessage;
@@ -35,7 +36,7 @@ import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
@@ -45,8 +46,11 @@ final class RequestHandler {
 
     private static final int MAX_IDLE_BYTES = 1 << 20;
 
-    /** M2: all that can be live, and as many again that have expired and are not fenced here yet. */
-    static final int MAX_PROGRAMS = 2 * Limit.PROGRAMS.max();
+    /**
+     * M2. Half are kept for programs' first loops: all that can be live, and as many again that have expired and are not
+     * fenced here yet.
+     */
+    static final int MAX_SESSIONS = 4 * Limit.PROGRAMS.max();
 
     /** For so long after a majority has let it begin, a leader answers a search for it without asking them again. */
     private static final long NEW_LEADER_NS = 100_000_000;
@@ -70,7 +74,7 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
-    private final Int2ObjectHashMap<ClientConnection> clients = new Int2ObjectHashMap<>();
+    private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private final Account readAccount;
     private final Writer out = new Writer();
@@ -134,9 +138,9 @@ final class RequestHandler {
                 state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
     }
 
-    void receive(MessageType type, int program, Link from, Reader body) {
-        if (refuseIfFenced(program, from)) return;
-        ClientConnection client = admit(program, from);
+    void receive(MessageType type, long id, Link from, Reader body) {
+        if (refuseIfFenced(id, from)) return;
+        ClientConnection client = admit(id, from);
         if (client == null) return; // It sends again, and by then a fence may have made room.
         switch (type) {
             case READ, PROVISIONAL_READ, IMMUTABLE_READ -> {
@@ -144,12 +148,12 @@ final class RequestHandler {
                 boolean isEmpty = !peek.hasMore();
                 Interpreter.checkFraming(peek);
                 client.link = from;
-                queueRead(program, client, from, body, servedAs(type, isEmpty));
+                queueRead(id, client, from, body, servedAs(type, isEmpty));
             }
-            case WRITE -> write(program, client, from, body);
-            case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
-            case MARK -> mark(program, from, MarkMessage.read(body));
-            case WATCH -> watches.receive(program, from, WatchMessage.read(body));
+            case WRITE -> write(id, client, from, body);
+            case ROOT_UPDATE -> updateRoots(id, from, RootUpdateMessage.read(body));
+            case MARK -> mark(id, from, MarkMessage.read(body));
+            case WATCH -> watches.receive(id, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
     }
@@ -178,18 +182,18 @@ final class RequestHandler {
     /** I4: another shard has passed on what the program is about to ask. If it is dropped, the program does ask. */
     void passed(PassedReadMessage head, Reader requests) {
         Interpreter.checkFraming(peekAt(requests));
-        ClientConnection client = clients.get(head.program());
+        ClientConnection client = clients.get(head.session());
         // Q3: the program has had no contact with this shard, and this is no reason to break the boundary.
-        if (client == null || state.collector.boundary().lacksProgram(head.program())) return;
+        if (client == null || state.collector.boundary().lacksProgram(SessionId.program(head.session()))) return;
         // It waits as a frame of the program's would, with its budget in place of a number.
         out.truncate(0).i64(head.budget()).i64(0).raw(requests.array(), requests.position(), requests.remaining());
         queueRead(
-                head.program(), client, client.link, peek.wrap(out.array(), 0, out.length()), MessageType.PASSED_READ);
+                head.session(), client, client.link, peek.wrap(out.array(), 0, out.length()), MessageType.PASSED_READ);
     }
 
-    private void queueRead(int program, ClientConnection client, Link from, Reader body, MessageType type) {
+    private void queueRead(long id, ClientConnection client, Link from, Reader body, MessageType type) {
         if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                && reads.add(program, from, body, type, priority(client.readsWaiting, body))) client.readsWaiting++;
+                && reads.add(id, from, body, type, priority(client.readsWaiting, body))) client.readsWaiting++;
     }
 
     private static Priority priority(int framesWaiting, Reader body) {
@@ -202,25 +206,25 @@ final class RequestHandler {
     }
 
     /** T3: an expired program is told so, and never learns what has become of its objects. */
-    private boolean refuseIfFenced(int program, Link from) {
-        if (!state.collector.isFenced(program)) return false;
-        from.send(new ExpiredMessage(program).frame(out, shard));
+    private boolean refuseIfFenced(long id, Link from) {
+        if (!state.collector.isFenced(SessionId.program(id))) return false;
+        from.send(new ExpiredMessage(SessionId.program(id)).frame(out, shard));
         return true;
     }
 
     /** If the frame is a plain READ, the leader has been confirmed since it came. */
-    private void due(int program, Link from, Reader body, MessageType type) {
-        ClientConnection client = clients.get(program);
+    private void due(long id, Link from, Reader body, MessageType type) {
+        ClientConnection client = clients.get(id);
         if (client != null) client.readsWaiting--;
-        read(program, from, body, type);
+        read(id, from, body, type);
     }
 
-    private void read(int program, Link from, Reader body, MessageType type) {
-        if (refuseIfFenced(program, from)) return;
-        if (state.collector.boundary().lacksProgram(program)) {
+    private void read(long id, Link from, Reader body, MessageType type) {
+        if (refuseIfFenced(id, from)) return;
+        if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the outage boundary
             // first.
-            if (collector.proposeToForgetBoundary()) readAfterApply(program, from, body, type);
+            if (collector.proposeToForgetBoundary()) readAfterApply(id, from, body, type);
             return;
         }
         long number = readMessage.read(body).number();
@@ -234,14 +238,14 @@ final class RequestHandler {
         else reply.set(number).frame(out, shard);
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         requests += interpreter.run(
-                body, program, kind, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
+                body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
         reply(from, out);
         out.reset(MAX_IDLE_BYTES);
-        interpreter.passedOn().send(program, routes);
+        interpreter.passedOn().send(id, routes);
     }
 
-    private void readAfterApply(int program, Link from, Reader body, MessageType type) {
-        ClientConnection client = clients.get(program);
+    private void readAfterApply(long id, Link from, Reader body, MessageType type) {
+        ClientConnection client = clients.get(id);
         if (client == null || !log.admitsWaiter(Priority.BULK) || !readAccount.tryTake(body.remaining(), Priority.BULK))
             return;
         client.readsWaiting++;
@@ -250,20 +254,20 @@ final class RequestHandler {
             readAccount.giveBack(frame.length);
             client.readsWaiting--;
             // M4: back in the queue, since all that have waited come due at once.
-            queueRead(program, client, from, Reader.of(frame), type);
+            queueRead(id, client, from, Reader.of(frame), type);
         });
     }
 
-    private void write(int program, ClientConnection client, Link from, Reader body) {
+    private void write(long id, ClientConnection client, Link from, Reader body) {
         WriteMessage write = writeMessage.read(peekAt(body));
         long number = write.number();
         Interpreter.checkFraming(peek);
         client.link = from;
-        ClientSession session = state.sessions.get(program);
+        ClientSession session = state.sessions.get(id);
         if (session != null && number <= session.lastWrite) {
             // Q3 again. Applying a repeat forgets the outage boundary, and then answers it.
-            if (state.collector.boundary().lacksProgram(program)) {
-                propose(program, client, body);
+            if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
+                propose(id, client, body);
             } else {
                 state.sessions.resend(session, number, client);
             }
@@ -275,7 +279,7 @@ final class RequestHandler {
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
-        if (!isHeldBack(client) && propose(program, client, body)) client.lastProposed = number;
+        if (!isHeldBack(client) && propose(id, client, body)) client.lastProposed = number;
     }
 
     /**
@@ -288,7 +292,7 @@ final class RequestHandler {
         return fullness > BEHIND_FULLNESS && loop.nanoTime() - client.floodedNs < fullness * MAX_HOLD_NS;
     }
 
-    private boolean propose(int program, ClientConnection client, Reader body) {
+    private boolean propose(long id, ClientConnection client, Reader body) {
         if (client.writesWaiting == MessageType.MAX_WRITES_IN_FLIGHT) return false;
         if (loggedMap != routes.map()) logPeers(routes.map());
         // As the directory tells tokens apart. The link is the one that this frame came on.
@@ -296,10 +300,10 @@ final class RequestHandler {
         boolean hasToken = token != Pins.NO_TOKEN;
         Writer record = log.beginRecord(
                 hasToken ? RecordKind.WRITE_WITH_TOKEN : RecordKind.WRITE,
-                (hasToken ? 8 : 4) + body.remaining(),
+                (hasToken ? 12 : 8) + body.remaining(),
                 priority(client.writesWaiting, body));
         if (record == null) return false;
-        record.i32(program);
+        record.i64(id);
         if (hasToken) record.i32(token);
         record.raw(body.array(), body.position(), body.remaining());
         log.endRecord();
@@ -315,73 +319,74 @@ final class RequestHandler {
     }
 
     /** Null if there is no room for another program. Whatever is kept for each program is bounded by this. */
-    private @Nullable ClientConnection admit(int program, Link from) {
-        ClientConnection client = clients.get(program);
+    private @Nullable ClientConnection admit(long id, Link from) {
+        ClientConnection client = clients.get(id);
         if (client != null) return client;
-        boolean isCrowded = clients.size() >= Math.min(MAX_PROGRAMS, 2 * clientsAfterTidying + 16);
+        int most = SessionId.loop(id) == 0 ? MAX_SESSIONS : MAX_SESSIONS / 2;
+        boolean isCrowded = clients.size() >= Math.min(most, 2 * clientsAfterTidying + 16);
         if (isCrowded && fencedAtTidying != state.collector.fencedCount()) forgetExpiredClients();
         // Sessions outlast the term, so they are counted too.
-        boolean hasSessionRoom = state.sessions.count() < MAX_PROGRAMS || state.sessions.get(program) != null;
-        if (clients.size() >= MAX_PROGRAMS || !hasSessionRoom) return null;
+        boolean hasSessionRoom = state.sessions.count() < most || state.sessions.get(id) != null;
+        if (clients.size() >= most || !hasSessionRoom) return null;
         client = new ClientConnection(from);
-        clients.put(program, client);
+        clients.put(id, client);
         return client;
     }
 
     private void forgetExpiredClients() {
-        for (int program : List.copyOf(clients.keySet()))
-            if (state.collector.isFenced(program)) clients.remove(program);
+        for (long id : List.copyOf(clients.keySet()))
+            if (state.collector.isFenced(SessionId.program(id))) clients.remove(id);
         clientsAfterTidying = clients.size();
         fencedAtTidying = state.collector.fencedCount();
     }
 
     /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
     @Nullable
-    Consumer<Writer> applying(int program) {
-        ClientConnection client = clients.get(program);
+    Consumer<Writer> applying(long id) {
+        ClientConnection client = clients.get(id);
         if (client == null) return null;
         client.writesWaiting--;
         return client;
     }
 
-    ClientRootSet clientRoots(int program) {
-        return collector.clientRoots(program);
+    ClientRootSet clientRoots(long id) {
+        return collector.clientRoots(id);
     }
 
     /** A frame of so many requests has been applied, and has added so many references to the remote SATB queue. */
-    void wrote(int program, int count, long remoteCuts) {
+    void wrote(long id, int count, long remoteCuts) {
         requests += count;
         collector.noteChange();
-        ClientConnection client = remoteCuts < FLOOD_CUTS ? null : clients.get(program);
+        ClientConnection client = remoteCuts < FLOOD_CUTS ? null : clients.get(id);
         if (client == null) return;
         client.hasFlooded = true;
         client.floodedNs = loop.nanoTime();
     }
 
-    private void mark(int program, Link from, MarkMessage mark) {
+    private void mark(long id, Link from, MarkMessage mark) {
         if (!log.admitsWaiter(Priority.SYSTEM)) return;
-        referrers.reported(program, mark.cycle(), mark.refs());
+        referrers.reported(SessionId.program(id), mark.cycle(), mark.refs());
         var ack = new MarkAckMessage(mark.cycle(), mark.token());
         collector.receiveMarks(
                 mark.cycle(), mark.refs(), mark.refs().length, 0, () -> from.send(ack.frame(out, shard)));
     }
 
-    private void updateRoots(int program, Link from, RootUpdateMessage update) {
+    private void updateRoots(long id, Link from, RootUpdateMessage update) {
         if (!log.admitsTask(Priority.SMALL)) return;
         long sequence = update.sequence();
-        forgetLargeReplies(program, update.resolved());
+        forgetLargeReplies(id, update.resolved());
         collector.noteChange();
         // L2. Were a deposed leader to acknowledge an export, the real one would never hear of it.
-        if (collector.clientRoots(program).update(update))
+        if (collector.clientRoots(id).update(update))
             log.confirm(() -> from.send(new RootUpdateAckMessage(sequence).frame(out, shard)));
     }
 
-    private void forgetLargeReplies(int program, long resolved) {
-        ClientSession session = state.sessions.get(program);
+    private void forgetLargeReplies(long id, long resolved) {
+        ClientSession session = state.sessions.get(id);
         if (session == null || session.replies.bytesThrough(resolved) < WORTH_FORGETTING_BYTES) return;
-        Writer record = log.beginRecord(RecordKind.RESOLVED, 12, Priority.SMALL);
+        Writer record = log.beginRecord(RecordKind.RESOLVED, 16, Priority.SMALL);
         if (record == null) return;
-        record.i32(program).i64(resolved);
+        record.i64(id).i64(resolved);
         log.endRecord();
     }
 

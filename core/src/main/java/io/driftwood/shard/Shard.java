@@ -16,6 +16,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SessionId;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
@@ -54,8 +55,8 @@ public final class Shard implements StateMachine {
     }
 
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
-    public void fromProgram(MessageType type, int program, Link from, Reader body) {
-        if (leader != null) leader.fromProgram(type, program, from, body);
+    public void fromProgram(MessageType type, long session, Link from, Reader body) {
+        if (leader != null) leader.fromProgram(type, session, from, body);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */
@@ -174,8 +175,8 @@ public final class Shard implements StateMachine {
         RecordKind kind = RecordKind.read(entry);
         record.slice(entry, entry.i32());
         switch (kind) {
-            case WRITE -> applyWrite(record.i32(), Pins.NO_TOKEN, record);
-            case WRITE_WITH_TOKEN -> applyWrite(record.i32(), record.i32(), record);
+            case WRITE -> applyWrite(record.i64(), Pins.NO_TOKEN, record);
+            case WRITE_WITH_TOKEN -> applyWrite(record.i64(), record.i32(), record);
             case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
             case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
             case CALL_OFF -> state.outgoing.callOff(record.i64());
@@ -188,7 +189,7 @@ public final class Shard implements StateMachine {
             case ENTER_STEP -> state.founding.enter(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {
-                ClientSession session = state.sessions.get(record.i32());
+                ClientSession session = state.sessions.get(record.i64());
                 if (session != null) state.sessions.forget(session, record.i64());
             }
         }
@@ -198,29 +199,30 @@ public final class Shard implements StateMachine {
         while (records.hasMore()) {
             RecordKind kind = RecordKind.read(records);
             record.slice(records, records.i32());
-            if (kind == RecordKind.WRITE) state.prefetcher.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
+            if (kind == RecordKind.WRITE) state.prefetcher.add(record, Long.BYTES + WriteMessage.HEAD_BYTES);
             else if (kind == RecordKind.WRITE_WITH_TOKEN)
-                state.prefetcher.add(record, 2 * Integer.BYTES + WriteMessage.HEAD_BYTES);
+                state.prefetcher.add(record, Long.BYTES + Integer.BYTES + WriteMessage.HEAD_BYTES);
         }
         state.prefetcher.fetch();
     }
 
-    private void applyWrite(int program, int token, Reader frame) {
+    private void applyWrite(long id, int token, Reader frame) {
+        int program = SessionId.program(id);
         // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.
         if (state.collector.boundary().lacksProgram(program)) state.collector.forgetBoundary();
         RequestHandler handler = leader == null ? null : leader.handler;
-        Consumer<Writer> replyTo = handler == null ? null : handler.applying(program);
+        Consumer<Writer> replyTo = handler == null ? null : handler.applying(id);
         ClientSessions sessions = state.sessions;
-        ClientSession session = sessions.open(program);
+        ClientSession session = sessions.open(id);
         long number = write.read(frame).number();
         if (!isNext(write, session.lastWrite)) {
             if (replyTo != null) sessions.resend(session, number, replyTo);
             return;
         }
         sessions.forget(session, write.resolved());
-        ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(program);
+        ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(id);
         long heldBytes = session.replies.bytes();
         long cutsBefore = state.collector.remoteCuts();
         Writer reply = sessions.beginReply(number);
@@ -235,7 +237,7 @@ public final class Shard implements StateMachine {
                 sessions.quota.roomBytes(heldBytes),
                 sessions.quota.refusal(heldBytes));
         sessions.endReply(session, number, interpreter.unrun(), replyTo);
-        if (handler != null) handler.wrote(program, count, state.collector.remoteCuts() - cutsBefore);
+        if (handler != null) handler.wrote(id, count, state.collector.remoteCuts() - cutsBefore);
     }
 
     /**

@@ -102,11 +102,11 @@ final class ShardLeader {
         return startClockMs + (loop.nanoTime() - startNs) / 1_000_000;
     }
 
-    void fromProgram(MessageType type, int program, Link from, Reader body) {
+    void fromProgram(MessageType type, long session, Link from, Reader body) {
         // G3: a frame that waits meets the fence when it is taken, and not before.
         if (type == MessageType.MARK || type == MessageType.ROOT_UPDATE)
-            inbox.add(body, frame -> handler.receive(type, program, from, frame));
-        else handler.receive(type, program, from, body);
+            inbox.add(body, frame -> handler.receive(type, session, from, frame));
+        else handler.receive(type, session, from, body);
     }
 
     void receive(MessageType type, Link from, Reader body) {

@@ -64,12 +64,10 @@ final class Watches {
     private int workBytes;
 
     /** M4: a program chooses its tokens. Keys that have an order are kept in a tree if they share a hash. */
-    private record Name(int program, long token) implements Comparable<Name> {
+    private record Name(long session, long token) implements Comparable<Name> {
         @Override
         public int compareTo(Name other) {
-            return program != other.program
-                    ? Integer.compare(program, other.program)
-                    : Long.compare(token, other.token);
+            return session != other.session ? Long.compare(session, other.session) : Long.compare(token, other.token);
         }
     }
 
@@ -119,10 +117,10 @@ final class Watches {
         this.account = account;
     }
 
-    void receive(int program, Link from, WatchMessage message) {
+    void receive(long session, Link from, WatchMessage message) {
         long nowNs = loop.nanoTime();
         for (WatchMessage.Wait wait : message.waits()) {
-            Name name = new Name(program, wait.token());
+            Name name = new Name(session, wait.token());
             Waiter waiter = waiters.get(name);
             if (waiter == null) {
                 // W2: the change may have come between the program's read and this frame, or its WAKE may have been

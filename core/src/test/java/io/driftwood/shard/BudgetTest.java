@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -217,7 +218,10 @@ class BudgetTest {
         assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES);
         rig.failOver();
         write(203, MessageType.MAX_WRITES_IN_FLIGHT, malformed);
-        assertArrayEquals(last, rig.program.frames.remove());
+        // The header is the new leader's own.
+byte[] repeat = rig.program.frames.remove();
+int body = 3 + ReplyHeader.BYTES;
+assertArrayEquals(Arrays.copyOfRange(last, body, last.length), Arrays.copyOfRange(repeat, body, repeat.length));
     }
 
     @Test
@@ -247,13 +251,13 @@ class BudgetTest {
     @Test
     void programsThatComeAndGoAreBoundedUntilTheyAreFenced() {
         int served = 0;
-        for (int program = 1; program <= RequestHandler.MAX_PROGRAMS + 1000; program++) {
+        for (int program = 1; program <= RequestHandler.MAX_SESSIONS + 1000; program++) {
             if (program % 7000 == 0) rig.failOver();
             write(program, 1, List.of());
             rig.settle();
             if (rig.program.frames.poll() != null) served++;
         }
-        assertEquals(RequestHandler.MAX_PROGRAMS, served);
+        assertEquals(RequestHandler.MAX_SESSIONS, served);
         rig.command(new GcCommand.Open(new ExpiredPrograms(served, new int[0])), 0);
         write(served + 1, 1, List.of());
         rig.settle();
@@ -262,16 +266,16 @@ class BudgetTest {
 
     @Test
     void programsThatOnlyReadAreBoundedToo() {
-        for (int program = 1; program <= RequestHandler.MAX_PROGRAMS + 1000; program++) {
+        for (int program = 1; program <= RequestHandler.MAX_SESSIONS + 1000; program++) {
             send(MessageType.READ, program, new Writer().i64(1).i64(0));
             rig.settle();
         }
-        assertEquals(RequestHandler.MAX_PROGRAMS, rig.program.frames.size());
+        assertEquals(RequestHandler.MAX_SESSIONS, rig.program.frames.size());
         rig.program.frames.clear();
         rig.command(new GcCommand.Open(new ExpiredPrograms(1, new int[0])), 0);
         send(
                 MessageType.READ,
-                2 * RequestHandler.MAX_PROGRAMS,
+                2 * RequestHandler.MAX_SESSIONS,
                 new Writer().i64(1).i64(0));
         rig.settle();
         rig.nextReply();

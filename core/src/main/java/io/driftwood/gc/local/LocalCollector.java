@@ -14,12 +14,13 @@ import io.driftwood.platform.Alarm;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
@@ -60,13 +61,13 @@ public final class LocalCollector implements Tracer.Policy {
     /** L1. No other shard can point to these. They were all allocated under this leader, which is L4. */
     private final Bitmap unexported = new Bitmap();
 
-    private final Int2ObjectHashMap<ClientRootSet> clients = new Int2ObjectHashMap<>();
+    private final Long2ObjectHashMap<ClientRootSet> clients = new Long2ObjectHashMap<>();
 
     /** Those that this pass has yet to take as roots. */
     private final ArrayDeque<ClientRootSet> unshaded = new ArrayDeque<>();
 
-    /** The programs among {@link #clients} that have been fenced. */
-    private final IntArrayList departed = new IntArrayList();
+    /** The sessions among {@link #clients} that have been fenced. */
+    private final LongArrayList departed = new LongArrayList();
 
     private int fencedCount;
 
@@ -105,11 +106,11 @@ public final class LocalCollector implements Tracer.Policy {
         this.allocatedAtStart = heap.allocated();
     }
 
-    public ClientRootSet clientRoots(int program) {
-        ClientRootSet client = clients.get(program);
+    public ClientRootSet clientRoots(long session) {
+        ClientRootSet client = clients.get(session);
         return client != null
                 ? client
-                : clients.computeIfAbsent(program, (int _) -> new ClientRootSet(heap, unexported, tracer, account));
+                : clients.computeIfAbsent(session, (long _) -> new ClientRootSet(heap, unexported, tracer, account));
     }
 
     /** L2. An expired program will never say what it sent to other shards, so all that it held is exported, in slices. */
@@ -117,8 +118,8 @@ public final class LocalCollector implements Tracer.Policy {
         if (fence.count() == fencedCount) return;
         fencedCount = fence.count();
         departed.clear();
-        clients.forEachInt((program, _) -> {
-            if (fence.excludes(program)) departed.addInt(program);
+        clients.forEachLong((session, _) -> {
+            if (fence.excludes(SessionId.program(session))) departed.addLong(session);
         });
     }
 

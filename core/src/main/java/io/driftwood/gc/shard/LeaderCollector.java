@@ -204,8 +204,8 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         marker.acknowledged(destination, cycle, token);
     }
 
-    public ClientRootSet clientRoots(int program) {
-        return local.clientRoots(program);
+    public ClientRootSet clientRoots(long session) {
+        return local.clientRoots(session);
     }
 
     /** A write or a root update may have left garbage for a local collection. */

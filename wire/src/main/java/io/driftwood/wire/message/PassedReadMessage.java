@@ -9,9 +9,9 @@ import io.driftwood.wire.Writer;
  *
  * @param budget how many more requests these may give rise to, at all shards together
  */
-public record PassedReadMessage(int program, long budget) implements MessageBody {
+public record PassedReadMessage(long session, long budget) implements MessageBody {
     public static PassedReadMessage read(Reader in) {
-        return new PassedReadMessage(in.i32(), in.i64());
+        return new PassedReadMessage(in.i64(), in.i64());
     }
 
     @Override
@@ -21,6 +21,6 @@ public record PassedReadMessage(int program, long budget) implements MessageBody
 
     @Override
     public void write(Writer out) {
-        out.i32(program).i64(budget);
+        out.i64(session).i64(budget);
     }
 }

@@ -14,9 +14,9 @@ public final class MessageEncoder {
     private final Writer out = new Writer(1024);
     private final ProgramHeader header = new ProgramHeader();
 
-    /** Both are 0 until the program has joined. */
-    public void identify(int program, long key) {
-        header.set(program, key);
+    /** All are 0 until the program has joined. */
+    public void identify(int program, long key, int loop) {
+        header.set(program, key, loop);
     }
 
     /** Makes a frame in the one buffer, so it must be sent before the next is made. */

@@ -169,7 +169,7 @@ public final class Lease {
     public void joined(Link from, JoinedMessage joined) {
         roots.report().joined(joined.boundary());
         id = joined.program();
-        encoder.identify(id, joined.key());
+        encoder.identify(id, joined.key(), 0);
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = state == State.JOINING ? State.JOINED : State.LEAVING;
         farewell = new LeaveMessage(
