@@ -42,6 +42,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Reads](reads.md) | The program confirms the leader's term with a follower itself | Two turns in place of four; p50 of 4.9 ms against 5.5 to 6.1, with one other change |
 | [Reading a plan](reading-a-plan.md) | One operation carries the path; immutable stretches go unconfirmed, and on a slow network the nodes pass them on | An idle replan in 4.0 to 4.9 round trips, against 4.9 to 6.2, on a crowded machine |
 | [The shared log](shared-log.md) | One log for a node, in files that are reused and never deleted under load | p99 of 2 ms, against 91 to 119 |
+| [Writing the log once](writing-once.md) | Record the end after the sync, beside the next batch, and copy only where that is free | half the log's bytes, and few power cuts leave an end in doubt |
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |

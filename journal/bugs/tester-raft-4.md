@@ -1,6 +1,6 @@
 # tester-raft-4: a log that had lost its tail counted as a witness
 
-**Status.** Fixed.
+**Status.** Fixed. Most batches are no longer copied: see [writing the log once](../writing-once.md).
 
 **Found by** a tester, on real processes.
 

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * S12. Remembers a start that found the {@link EndRecord} torn, and no batch in the log that it could have named. A power cut
- * leaves that, and then nothing was acknowledged. But so does damage to both files, which takes a batch that was. It is too
- * common to count as a lost disk, so it counts only where a group would go on without another disk too.
+ * leaves that if it tears a small batch together with its copy, and then nothing was acknowledged. But so does damage to both files, which
+ * takes a batch that was. No power cut may count as a lost disk, so this counts only where a group would go on without another disk too.
  */
 final class DoubtedEnd {
     private static final int MAX_KEPT = 16;

@@ -2,9 +2,11 @@ package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.LogFormat.BatchHeader;
+import io.driftwood.wire.Invariants;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A crash must never leave a record of a batch that is nowhere. So the record either follows the batch's sync, or holds a
  * copy of the batch and is written at the same time. There are two files, written in turn, so that a crash tears only one.
+ * Every batch gets a record of its own, so a file that is lost can have named only one batch more than the other.
  *
  * <pre>stamp | checksum of the rest i32 | end i64 | length of the copy, or 0 i32 | the segment's file, padded to 24 | copy</pre>
  */
@@ -25,9 +28,23 @@ final class EndRecord {
     /** So that a named record's file never passes for one of these, nor the other way round. */
     private static final long SALT = 1;
 
+    /**
+     * A record takes a block of 4 KiB anyway, so a copy within that costs nothing. A larger one would double what the log writes, and
+     * a power cut could tear it together with its batch, which leaves the end in doubt (journal/writing-once.md).
+     */
+    private static final int MAX_FREE_COPY_BYTES = 4096 - HEADER_BYTES;
+
+    /** Where the record takes longer than this, to wait for it costs more than a copy does, as long as the log writes little. */
+    private static final long SLOW_SYNC_NS = 5_000_000;
+
+    /** That is 8 MB/s, so copies are not what makes a disk slow. */
+    private static final long NS_PER_COPIED_BYTE = 125;
+
     private static final int MAX_COPY_BYTES = 2 << 20;
 
-    /** So that the two files take little of a small disk (S9). */
+    /** So that the two files take little of a small disk, which has small segments (S9). */
+    private static final int COPIES_PER_SEGMENT = 4;
+
     private static final int COPIES_PER_DISK = 256;
 
     /** In place of an end: a file that fails its checksum, as after a crash; and one with nothing there, as after none. */
@@ -55,12 +72,23 @@ final class EndRecord {
 
     private final int[] lengths = new int[2];
     private ByteBuffer buffer;
-    private Runnable whenDurable = () -> {};
-    private Runnable whenNotEnough = () -> {};
     private int next;
+
+    // The write that is under way, or the last.
+    private @Nullable Runnable whenOver;
     private int copyBytes;
     private long end;
+    private long beganNs;
+
+    /** How long the latest write that succeeded took. */
+    private long tookNs;
+
+    /** The end of the latest batch that is recorded, or that start-up found; or {@link #UNKNOWN}. */
+    private long recorded;
+
+    /** Whether that is to be written once more, before the next batch's end is. */
     private boolean needsBothFiles;
+
     private boolean hasBegun;
 
     EndRecord(DiskBudget budget, Loop loop, DiskHealth health) {
@@ -74,7 +102,12 @@ final class EndRecord {
         next = first <= second ? 0 : 1;
         foundEnd = Math.max(first, second);
         foundOther = Math.min(first, second);
-        needsBothFiles = foundEnd <= UNKNOWN;
+    }
+
+    /** Takes the end that recovery has found. A crash can leave that two batches beyond the record, which must then catch up. */
+    void goOnFrom(long logEnd) {
+        needsBothFiles = foundEnd <= UNKNOWN || logEnd > foundEnd;
+        recorded = foundEnd <= UNKNOWN ? UNKNOWN : Math.max(logEnd, foundEnd);
     }
 
     private long load(int index) {
@@ -138,39 +171,48 @@ final class EndRecord {
 
     /** Whether a file that is torn may have named a batch after all those that a log which ends there has. */
     boolean mayHaveNamedMoreThan(long logEnd) {
-        return foundOther == TORN && logEnd <= foundEnd;
+        // With no log at all, the disk is new or lost, and there is nothing to doubt.
+        return foundOther == TORN && logEnd > 0 && logEnd <= foundEnd;
     }
 
-    /**
-     * For a batch whose own write has just begun. Does what can be done meanwhile, and says whether that is anything.
-     *
-     * @param synced the end of the batch before it
-     * @param otherwise run in place of {@code then}, if {@link #put} must still follow
-     */
-    boolean putBeside(WriteBuffer batch, long synced, Runnable then, Runnable otherwise) {
-        whenNotEnough = otherwise;
-        if (needsBothFiles) begin(batch, hasBegun ? synced : UNKNOWN, 0, otherwise);
+    boolean isWriting() {
+        return whenOver != null;
+    }
+
+    boolean names(WriteBuffer batch) {
+        return recorded == batch.end();
+    }
+
+    /** For a batch whose own write has just begun, with all before it durable. Does what can be done meanwhile, if anything. */
+    void putBeside(WriteBuffer batch, Runnable then) {
+        if (needsBothFiles && !hasBegun) begin(batch, recorded, 0, then);
         else if (canCopy(batch)) begin(batch, batch.end(), batch.length, then);
-        else return false;
-        needsBothFiles = false;
-        return true;
     }
 
-    private boolean canCopy(WriteBuffer batch) {
+    boolean canCopy(WriteBuffer batch) {
         // A start's first batch says which copies it has set aside. An operator who mends those takes it away (S7).
-        if (!hasBegun || batch.length > Math.min(MAX_COPY_BYTES, budget.limitBytes() / COPIES_PER_DISK)) return false;
+        if (!hasBegun || needsBothFiles) return false;
+        if (batch.length > maxCopyBytes()) return false;
         int bytes = HEADER_BYTES + batch.length;
         return bytes <= disk.bytes(FILES.get(next)) || budget.hasUnused(bytes);
     }
 
-    /** Records a batch that has been synced. */
+    private long maxCopyBytes() {
+        if (tookNs < SLOW_SYNC_NS) return Math.min(MAX_FREE_COPY_BYTES, budget.segmentBytes() / COPIES_PER_SEGMENT);
+        return Math.min(tookNs / NS_PER_COPIED_BYTE, Math.min(MAX_COPY_BYTES, budget.limitBytes() / COPIES_PER_DISK));
+    }
+
+    /** For a batch that has been synced. Call it again when it calls back, until it {@link #names} the batch. */
     void put(WriteBuffer batch, Runnable then) {
         hasBegun = true;
-        begin(batch, batch.end(), 0, then);
+        begin(batch, needsBothFiles ? recorded : batch.end(), 0, then);
     }
 
     private void begin(WriteBuffer batch, long position, int bytes, Runnable then) {
-        whenDurable = then;
+        Invariants.check(!isWriting(), "S12: one file of the record is written at a time");
+        Invariants.check(position >= recorded, "S12: the recorded end never goes back");
+        needsBothFiles = false;
+        whenOver = then;
         copyBytes = bytes;
         end = position;
         size(HEADER_BYTES + bytes);
@@ -185,20 +227,27 @@ final class EndRecord {
 
     private void write() {
         ends[next] = 0;
+        beganNs = loop.nanoTime();
         disk.write(Disk.IoQueue.LOG_END, FILES.get(next), 0, buffer, true, onWritten);
     }
 
     private void written(@Nullable String failure) {
         if (failure == null) {
+            recorded = end;
+            tookNs = loop.nanoTime() - beganNs;
             ends[next] = end;
             lengths[next] = HEADER_BYTES + copyBytes;
             next = 1 - next;
         }
         // A copy may only have had no room. It can be done without.
         if (copyBytes == 0) health.report(DiskHealth.Part.LOG_END, failure);
-        if (failure == null) whenDurable.run();
-        else if (copyBytes > 0) whenNotEnough.run();
-        else loop.schedule(DiskHealth.RETRY_NS, this::write);
+        if (failure != null && copyBytes == 0) {
+            loop.schedule(DiskHealth.RETRY_NS, this::write);
+            return;
+        }
+        Runnable then = Objects.requireNonNull(whenOver);
+        whenOver = null;
+        then.run();
     }
 
     /** @param endSegment makes the log write a batch */

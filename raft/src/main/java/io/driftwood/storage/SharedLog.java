@@ -6,15 +6,25 @@ import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write-ahead log with group commit: it appends records to segments, and commits all that gathered during one write
- * with the next (S1). All of a node's groups share it, so that they share syncs. A batch is durable once its end has
- * been recorded too (S12).
+ * with the next (S1). All of a node's groups share it, so that they share syncs.
+ *
+ * <ol>
+ *   <li>Records gather in the open batch.
+ *   <li>Once the batch before it has been synced, it is sealed, written and synced.
+ *   <li>The {@link EndRecord} is then made to name it (S12). The next batch is being written meanwhile.
+ *   <li>Only now is it durable.
+ * </ol>
+ *
+ * Where it costs little, the record holds a copy of the batch, and steps 2 and 3 are then taken at once.
  */
 final class SharedLog {
     private static final int SPARE_BATCHES = 12;
@@ -40,12 +50,14 @@ final class SharedLog {
     private final Packer packer = new Packer();
     private final Reader plain = new Reader();
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
-    private final ArrayDeque<WriteBuffer> pending = new ArrayDeque<>();
+
+    /** The batches that are not durable yet, oldest first. At most the first two have been synced. */
+    private final List<WriteBuffer> pending = new ArrayList<>();
+
     private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private final Disk.Completion onWritten = this::written;
-    private final Runnable onRecorded = this::recorded;
-    private final Runnable onNotRecorded = this::notRecorded;
+    private final Runnable onRecorded = this::proceed;
     private final Runnable onAlarm = this::alarmed;
 
     private Segment head;
@@ -58,17 +70,15 @@ final class SharedLog {
     private int openingBytes;
 
     private long position;
+    private long synced;
     private long durable;
     private long pendingBytes;
     private long waiterCount;
     private long syncs;
     private long writtenBytes;
-    private boolean writing;
 
-    // How far the first pending batch has come.
-    private boolean isSynced;
-    private boolean isRecording;
-    private boolean isRecorded;
+    /** S1. The one batch that is on its way to its segment, or that waits to be tried again. */
+    private @Nullable WriteBuffer writing;
 
     private boolean isLingering;
     private boolean hasAlarm;
@@ -94,6 +104,8 @@ final class SharedLog {
         position = found.end();
         durable = found.end();
         if (found.unwritten() != null) writeAgain(found.unwritten());
+        synced = durable;
+        end.goOnFrom(found.end());
         head = beginSegment(sequence, found.end());
     }
 
@@ -108,7 +120,6 @@ final class SharedLog {
         pending.addLast(batch);
         pendingBytes += batch.unpackedBytes;
         durable = unwritten.after();
-        isRecorded = true;
     }
 
     private Segment beginSegment(long sequence, long previousEnd) {
@@ -190,14 +201,24 @@ final class SharedLog {
     }
 
     void flush() {
-        isLingering = !writing && !pending.isEmpty() && lingers();
-        if (!writing && !pending.isEmpty() && !isLingering) writeFirst();
-        if (writing) next.keepAheadOf(Segment.offsetOf(position), budget.segmentBytes());
+        WriteBuffer batch = nextToWrite();
+        isLingering = batch != null && lingers(batch);
+        if (batch != null && !isLingering) begin(batch);
+        if (writing != null) next.keepAheadOf(Segment.offsetOf(position), budget.segmentBytes());
+    }
+
+    private @Nullable WriteBuffer nextToWrite() {
+        if (writing != null || pending.isEmpty()) return null;
+        if (synced == durable) return pending.getFirst();
+        // The first batch waits for its record. Each needs one of its own, so to run further ahead would gain nothing.
+        if (pending.size() < 2 || pending.get(1).end() <= synced) return null;
+        // A small batch is durable as soon if it waits for that record, and then goes with a copy. Meanwhile it may
+        // grow.
+        return end.canCopy(pending.get(1)) ? null : pending.get(1);
     }
 
     /** A write costs a whole block and a sync, however little it holds. So one that would be mostly padding may wait. */
-    private boolean lingers() {
-        WriteBuffer batch = pending.getFirst();
+    private boolean lingers(WriteBuffer batch) {
         if (batch != open || batch.length >= disk.blockBytes() / 16 * 15) return false;
         long leftNs = linger.leftNs(loop.nanoTime());
         if (leftNs <= 0) return false;
@@ -211,62 +232,50 @@ final class SharedLog {
         hasAlarm = false;
     }
 
-    private void writeFirst() {
-        linger.writing(pending.getFirst().length, loop.nanoTime());
-        WriteBuffer batch = pending.getFirst();
+    private void begin(WriteBuffer batch) {
+        linger.writing(batch.length, loop.nanoTime());
         if (batch == open) seal(batch);
-        writing = true;
+        writing = batch;
+        write();
+        if (synced == durable && !end.names(batch)) end.putBeside(batch, onRecorded);
+    }
+
+    private void write() {
+        WriteBuffer batch = Objects.requireNonNull(writing);
         batch.buffer.limit(batch.paddedLength());
         disk.write(Disk.IoQueue.LOG, batch.segment.file(), batch.offset, batch.buffer, true, onWritten);
-        if (!isRecording && !isRecorded) isRecording = end.putBeside(batch, durable, onRecorded, onNotRecorded);
     }
 
     private void written(@Nullable String failure) {
         health.report(DiskHealth.Part.LOG, failure);
         if (failure != null) {
             // S1: after a failed sync the kernel may call the pages clean, so syncing again would prove nothing.
-            loop.schedule(DiskHealth.RETRY_NS, this::writeFirst);
+            loop.schedule(DiskHealth.RETRY_NS, this::write);
             return;
         }
-        isSynced = true;
-        proceed();
-    }
-
-    private void recorded() {
-        isRecording = false;
-        isRecorded = true;
-        proceed();
-    }
-
-    private void notRecorded() {
-        isRecording = false;
+        synced = Objects.requireNonNull(writing).end();
+        writing = null;
         proceed();
     }
 
     private void proceed() {
-        if (!isSynced || isRecording) return;
-        if (isRecorded) {
-            finishFirst();
-        } else {
-            // S12: with no copy, only after the sync, or a power cut between the two would look like a loss.
-            isRecording = true;
-            end.put(pending.getFirst(), onRecorded);
-        }
+        if (end.isWriting() || synced == durable) return;
+        if (end.names(pending.getFirst())) finishFirst();
+        // S12: with no copy, only after the sync, or a power cut between the two would look like a loss.
+        if (synced > durable) end.put(pending.getFirst(), onRecorded);
+        runWaiters();
     }
 
     private void finishFirst() {
-        isSynced = false;
-        isRecorded = false;
         WriteBuffer batch = pending.removeFirst();
         Invariants.check(batch.end() > durable, "S1: batches become durable in order");
+        Invariants.check(batch.end() <= synced, "R1: a batch is durable only once it has been synced");
         durable = batch.end();
         pendingBytes -= batch.unpackedBytes;
         writtenBytes += batch.paddedLength();
         syncs++;
         if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
-        writing = false;
         linger.written(!pending.isEmpty());
-        runWaiters();
     }
 
     void whenDurable(long upTo, Runnable task) {

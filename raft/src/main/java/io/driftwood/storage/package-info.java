@@ -3,7 +3,7 @@
  * a few named records. Start at {@link io.driftwood.storage.Storage}.
  *
  * <ul>
- *   <li><b>S1.</b> The log has one write in flight, of whole blocks that hold nothing durable. So a crash tears only
+ *   <li><b>S1.</b> The log has one batch in flight, of whole blocks that hold nothing durable. So a crash tears only
  *       the last batch, and a failed write or sync is made good by repeating it.
  *   <li><b>S2.</b> Files are overwritten, not replaced. Every checksum is salted for one use of one file, so what an
  *       earlier use left there never passes.
@@ -21,7 +21,7 @@
  *   <li><b>S10.</b> All that a restart would need is read back in the background. A file that fails is replaced from
  *       memory: a record by writing it again, a checkpoint by another, and a segment by checkpoints that make it needless.
  *   <li><b>S11.</b> Work that takes far longer than on a busy disk is reported as a failure is, until it is quick again.
- *   <li><b>S12.</b> A batch counts as durable only once its end is recorded in another file: after its own sync, or with a copy of it. A log
+ *   <li><b>S12.</b> A batch counts as durable only once its end is recorded in another file: after its own sync, or, if it is small, with a copy of it. A log
  *       that ends before that record, or whose record is lost, counts as a lost disk.
  * </ul>
  */

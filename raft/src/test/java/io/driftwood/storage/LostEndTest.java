@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** S12. A log that lacks a durable batch never passes for a whole one. {@code StorageCrashTest} shows that no crash looks like that. */
 class LostEndTest {
+    private static final byte[] LARGE = "x".repeat(500).getBytes(StandardCharsets.US_ASCII);
+
     private final Rig rig = new Rig();
     private int putBack;
 
@@ -83,6 +87,48 @@ class LostEndTest {
         while (rig.storage.durable() == durable) rig.loop.run(10_000, rig.storage::flush);
         Storage found = rig.restart(disk -> disk.files().put("log-1", log)).storage;
         assertTrue(found.hasLostItsEnd() || found.group(1).lastIndex() == 2);
+    }
+
+    /** Large batches follow each other closely, so that one is being written while the one before it is recorded. */
+    @Test
+    void theLossOfADurableBatchIsNoticedWhileOthersAreOnTheirWay() {
+        rig.append(1, 1);
+        GroupLog log = rig.storage.group(1);
+        var handles = new TreeSet<Long>();
+        for (int step = 0; step < 300; step++) {
+            // The record is first quicker than a batch, then as quick, and then slower.
+            rig.disk.endLatencyNs = 50_000L << (2 * (step / 100));
+            if (step % 3 == 0) handles.add(log.append(log.lastIndex() + 1, 1, 0, LARGE, 0, LARGE.length));
+            rig.loop.run(70_000, rig.storage::flush);
+            assertFalse(rig.restart(_ -> {}).storage.hasLostItsEnd());
+            Long last = handles.lower(rig.storage.durable());
+            if (last == null) continue;
+            for (String lost : List.of("nothing", EndRecord.FILES.get(0), EndRecord.FILES.get(1)))
+                assertTrue(rig.restart(cutAt(last).andThen(disk -> disk.files().remove(lost)))
+                        .storage
+                        .hasLostItsEnd());
+        }
+    }
+
+    private Consumer<MemoryDisk> cutAt(long position) {
+        return disk -> {
+            for (Segment segment : rig.storage.log().segments()) {
+                if (segment.sequence() > Segment.sequenceOf(position))
+                    disk.files().remove(segment.file());
+                if (segment.sequence() == Segment.sequenceOf(position))
+                    disk.files()
+                            .computeIfPresent(
+                                    segment.file(), (_, bytes) -> Arrays.copyOf(bytes, Segment.offsetOf(position)));
+            }
+        };
+    }
+
+    @Test
+    void aLargeBatchIsWrittenOnce() {
+        rig.append(1, 1);
+        rig.storage.group(1).append(2, 1, 0, LARGE, 0, LARGE.length);
+        rig.settle();
+        for (String file : EndRecord.FILES) assertTrue(rig.disk.size(file) < LARGE.length, file);
     }
 
     @Test

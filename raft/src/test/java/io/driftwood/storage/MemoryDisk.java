@@ -20,6 +20,9 @@ public final class MemoryDisk implements Disk {
     private final TreeMap<String, byte[]> files = new TreeMap<>();
     int reads;
 
+    /** How long a write of the record of the log's end takes. */
+    long endLatencyNs = LATENCY_NS;
+
     /** Whether reads in the background fail, as when the process has no descriptor to spare. */
     public boolean unreadable;
 
@@ -80,7 +83,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
-        later(completion, () -> {
+        later(queue == IoQueue.LOG_END ? endLatencyNs : LATENCY_NS, completion, () -> {
             byte[] bytes = files.getOrDefault(file, EMPTY);
             if (bytes.length < offset + from.limit()) bytes = Arrays.copyOf(bytes, (int) offset + from.limit());
             from.get(0, bytes, (int) offset, from.limit());
@@ -108,7 +111,11 @@ public final class MemoryDisk implements Disk {
 
     /** Relies on the loop running timers that are due together in the order they were set. */
     private void later(Completion completion, Runnable effect) {
-        loop.schedule(LATENCY_NS, () -> {
+        later(LATENCY_NS, completion, effect);
+    }
+
+    private void later(long delayNs, Completion completion, Runnable effect) {
+        loop.schedule(delayNs, () -> {
             effect.run();
             completion.completed(null);
         });

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,9 @@ public final class SimulatedDisk {
     private boolean hasRotted;
     private boolean hasCutAnEndRecord;
 
+    /** S12. The files of the record of a log's end whose latest write holds a copy of a batch, and has not succeeded. */
+    private final Set<String> unfinishedCopies = new TreeSet<>();
+
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
     }
@@ -55,7 +59,7 @@ public final class SimulatedDisk {
     /** Cuts the power. Nothing more completes; unsynced writes are kept, lost or torn, and unsynced files may go. */
     public void crash() {
         mounted = null;
-        files.forEach((name, file) -> hasCutAnEndRecord |= name.startsWith("record-end") && file.couldBeTorn());
+        hasCutAnEndRecord |= !unfinishedCopies.isEmpty();
         files.values().removeIf(file -> !file.wasEverSynced() && random.nextBoolean());
         for (SimulatedFile file : files.values()) file.crash(random, BLOCK_BYTES);
     }
@@ -134,7 +138,7 @@ public final class SimulatedDisk {
         return Storage.open(synced.mount(stopped), stopped, settings);
     }
 
-    /** S12. Whether the record of the log's end could rightly have been found torn. */
+    /** S12. Whether the log's end could rightly be in doubt. */
     public boolean mayHaveTornItsEnd() {
         return hasCutAnEndRecord || hasRotted;
     }
@@ -351,6 +355,8 @@ public final class SimulatedDisk {
             SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
             if (offset == 0 && file.wasEverSynced()) destroyed.accept(name);
             int count = from.limit();
+            // A record with no copy takes one block. It follows its batch's sync, so to tear it must leave no doubt.
+            if (name.contains("record-end") && count > BLOCK_BYTES) unfinishedCopies.add(name);
             if (failing) {
                 failure = name + ": Input/output error";
                 count = random.nextBoolean() ? count : random.nextInt(count) & -BLOCK_BYTES;
@@ -366,6 +372,7 @@ public final class SimulatedDisk {
             SimulatedFile file = files.get(name);
             if (file != null && failure != null) file.failSync();
             else if (file != null && sync) file.sync();
+            if (failure == null) unfinishedCopies.remove(name);
             return failure;
         }
     }

@@ -51,6 +51,22 @@ class StorageCrashTest {
     }
 
     @Test
+    void noCrashAmongLargeBatchesLeavesTheEndInDoubt() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var user = new StorageUser(seed);
+            var random = new SplittableRandom(~seed);
+            for (int life = 0; life < 10; life++) {
+                for (int batches = random.nextInt(8); batches > 0; batches--) {
+                    user.appendTooMuchToCopy();
+                    user.pass(random.nextInt(1_000_000));
+                }
+                user.crashAndCheck();
+                assertFalse(user.storage().isEndInDoubt(_ -> false), "seed " + seed);
+            }
+        }
+    }
+
+    @Test
     void aFullDiskSaysWhyAndRecoversWhenSpaceReturns() {
         var user = new StorageUser(1);
         Storage storage = user.storage();

@@ -133,6 +133,16 @@ final class StorageUser {
         if (random.nextBoolean()) pass(random.nextInt(800_000));
     }
 
+    /** Appends an entry that makes its batch too large for the record of the log's end to hold. */
+    void appendTooMuchToCopy() {
+        GroupLog log = storage.group(0);
+        groups.putIfAbsent(0, Kept.EMPTY);
+        remember();
+        while ((serial + 1) % 3 == 0 || content(serial + 1).length < 450) serial++;
+        append(log, kept(0));
+        remember();
+    }
+
     private Kept kept(int id) {
         return requireNonNull(groups.get(id));
     }
@@ -194,6 +204,8 @@ final class StorageUser {
         storage = Storage.open(disk.mount(loop), loop, TINY);
         assertEquals(Map.of(), storage.lost());
         assertFalse(storage.hasLostItsEnd(), "S12: no crash looks like a loss");
+        assertTrue(
+                disk.mayHaveTornItsEnd() || !storage.isEndInDoubt(_ -> false), "S12: only a torn copy leaves a doubt");
         groups.clear();
         for (GroupLog log : storage.groups()) {
             StoredCheckpoint checkpoint = log.checkpoint();
