@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Offsets and limits are multiples of {@link #blockBytes}.
  */
 public interface Disk {
-    /** Operations in one queue run in order. Queues don't wait for each other. */
+    /** Operations in one queue run in order. Queues don't wait for each other. The log's two are given one write at a time. */
     enum IoQueue {
         LOG,
         BULK,

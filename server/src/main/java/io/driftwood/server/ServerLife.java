@@ -79,6 +79,7 @@ final class ServerLife {
         var meter = new ProcessMeter(loop, disk, budget, () -> warnings, restart);
         loop.start(() -> {
             review();
+            if (!disk.submitFrom(loop)) LOG.info("asynchronous I/O is not available, so threads write the log");
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.recordStart();
             if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);

@@ -71,6 +71,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private LongSupplier spacingNs = () -> 0;
     private BooleanSupplier isWorthPolling = () -> false;
     private LongConsumer afterTurn = nowNs -> {};
+    private Runnable reap = () -> {};
     private LongUnaryOperator cpuClock = nowNs -> nowNs;
     private @Nullable Address listen;
     private @Nullable ChannelFuture listening;
@@ -180,6 +181,19 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+    }
+
+    /**
+     * On the loop, once: who takes the completions that an eventfd announces. It is run when that is signalled, and also before the
+     * end of each turn, so it must cost next to nothing when there are none. False if this loop can't wait for an eventfd.
+     */
+    public boolean watch(int eventFd, Runnable reaper) {
+        Runnable unlessFailed = () -> {
+            if (failure == null) reaper.run();
+        };
+        if (!EventFdHandle.register(io, eventFd, callbacks, unlessFailed)) return false;
+        reap = unlessFailed;
+        return true;
     }
 
     /** The port that a started node listens on. */
@@ -368,6 +382,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             runTasks();
         }
         timers.runDue(nowNs);
+        reap.run();
     }
 
     private boolean endTurn() {

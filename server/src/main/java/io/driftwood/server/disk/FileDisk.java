@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.StorageException;
+import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.DiskWrites;
 import java.io.File;
 import java.io.IOException;
@@ -20,8 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -45,6 +48,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final boolean direct;
     private final OpenFiles recovering;
     private final List<IoThread> threads;
+    private final Map<IoQueue, AioQueue> aioQueues = new EnumMap<>(IoQueue.class);
+    private @Nullable LinuxAio aio;
     private boolean wasSealed;
     private boolean isClosed;
 
@@ -204,7 +209,27 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
-        threads.get(queue.ordinal()).write(file, offset, from, sync, completion);
+        AioQueue own = aioQueues.get(queue);
+        if (own != null) own.write(file, offset, from, completion);
+        else threads.get(queue.ordinal()).write(file, offset, from, sync, completion);
+    }
+
+    /**
+     * Lets the loop submit the log's writes itself, where the system allows that, and says whether it does. Elsewhere the threads go on
+     * making them. Call it on that loop before the first write, and close the loop before this disk.
+     */
+    public boolean submitFrom(EventLoop loop) {
+        List<IoQueue> kinds = List.of(IoQueue.LOG, IoQueue.LOG_END);
+        LinuxAio context = direct ? LinuxAio.open(kinds.size()) : null;
+        if (context == null) return false;
+        aio = context;
+        List<AioQueue> queues = kinds.stream()
+                .map(kind -> new AioQueue(directory, context, kinds.indexOf(kind), threads.get(kind.ordinal())))
+                .toList();
+        LinuxAio.Completions completions = (tag, result) -> queues.get(tag).completed(result);
+        if (!loop.watch(context.eventFd(), () -> context.reap(completions))) return false;
+        for (IoQueue kind : kinds) aioQueues.put(kind, queues.get(kinds.indexOf(kind)));
+        return true;
     }
 
     /** On the loop. */
@@ -282,6 +307,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         isClosed = true;
         try (lock) {
             for (IoThread thread : threads) thread.close();
+            if (aio != null) aio.close();
+            aioQueues.values().forEach(AioQueue::close);
             recovering.close();
             if (sealed) Seal.write(directory);
         } catch (InterruptedException e) {

@@ -55,7 +55,7 @@ final class IoThread {
 
         @Override
         public void run() {
-            if (failure == null) count(this);
+            if (failure == null) count(bytes, tookNs);
             from = null;
             super.run();
             if (spareWrites.size() < MAX_SPARE_WRITES) spareWrites.push(this);
@@ -110,11 +110,12 @@ final class IoThread {
         LockSupport.unpark(thread);
     }
 
-    private void count(Write write) {
-        writtenBytes += write.bytes;
+    /** On the loop, for each write of its queue that has succeeded. */
+    void count(int bytes, long tookNs) {
+        writtenBytes += bytes;
         writes++;
-        writingNs += write.tookNs;
-        if (write.tookNs > DiskWrites.STALL_NS) stalledNs += write.tookNs;
+        writingNs += tookNs;
+        if (tookNs > DiskWrites.STALL_NS) stalledNs += tookNs;
     }
 
     /** As if each were a sync. */

@@ -29,7 +29,7 @@ final class OpenFiles {
 
     private static final long SHRINK_PAUSE_NS = 10_000_000;
 
-    private static final long LOOK_EVERY_NS = 500_000_000;
+    static final long LOOK_EVERY_NS = 500_000_000;
 
     private record Open(
             String name,
