@@ -32,7 +32,7 @@ public final class Heap {
     private final Cells cells = new Cells(words, pages, live);
     private final Compactor compactor = new Compactor(words, pages, cells, live, this::beforeRebuild);
     private final Bitmap frozen = new Bitmap();
-    private final Tally tally = new Tally(words);
+    private final HeapTally tally = new HeapTally(words);
 
     private long allocated;
     private long layoutVersion;
@@ -267,7 +267,7 @@ public final class Heap {
 
     /** What each blank of this class adds to {@link #bytes} and {@link #blankBytes}. */
     public static int leaseBytes(int sizeClass) {
-        return Tally.claim(SizeClasses.cellBytes(sizeClass));
+        return HeapTally.claim(SizeClasses.cellBytes(sizeClass));
     }
 
     /** How many blanks of this class the next {@link #lease} may ask for, from 0 to 64. */
@@ -288,7 +288,7 @@ public final class Heap {
 
     /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
     public int blankRoom(long ref) {
-        return isBlank(ref) ? Tally.claim(cells.size(Refs.slot(ref))) - Tally.SLOT_BYTES : -1;
+        return isBlank(ref) ? HeapTally.claim(cells.size(Refs.slot(ref))) - HeapTally.SLOT_BYTES : -1;
     }
 
     /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
@@ -447,7 +447,7 @@ public final class Heap {
     /** What an image of this size would add to {@link #bytes}, in place of the object's. It may be negative. */
     public int growth(int slot, int size) {
         int room = cellBytes(slot);
-        return Tally.claim(roomFor(size, address(slot), room)) - Tally.claim(room);
+        return HeapTally.claim(roomFor(size, address(slot), room)) - HeapTally.claim(room);
     }
 
     /** An object that does not grow always has room, and nor does a blank grow within its claim (X2). */

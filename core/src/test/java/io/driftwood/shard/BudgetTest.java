@@ -1,6 +1,5 @@
 package io.driftwood.shard;
 
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -27,6 +26,7 @@ import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -219,9 +219,9 @@ class BudgetTest {
         rig.failOver();
         write(203, MessageType.MAX_WRITES_IN_FLIGHT, malformed);
         // The header is the new leader's own.
-byte[] repeat = rig.program.frames.remove();
-int body = 3 + ReplyHeader.BYTES;
-assertArrayEquals(Arrays.copyOfRange(last, body, last.length), Arrays.copyOfRange(repeat, body, repeat.length));
+        byte[] repeat = rig.program.frames.remove();
+        int body = 3 + ReplyHeader.BYTES;
+        assertArrayEquals(Arrays.copyOfRange(last, body, last.length), Arrays.copyOfRange(repeat, body, repeat.length));
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.SizeClasses;
 
 /** What a heap's objects count for. It depends only on the sizes of their cells, and so is the same on every member. */
-final class Tally {
+final class HeapTally {
     /** What an object counts for besides its cell: its generation, and its share of what its word has. */
     static final int SLOT_BYTES = 8;
 
@@ -16,7 +16,7 @@ final class Tally {
     private long blankBytes;
     private int blanks;
 
-    Tally(Words words) {
+    HeapTally(Words words) {
         this.words = words;
     }
 
