@@ -10,6 +10,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.attribute.RuntimeVisibleTypeAnnotationsAttribute;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -54,6 +55,9 @@ final class CallSites {
 
     /** What it does not know is left to the JVM, which costs only time. */
     private void replace(CodeBuilder code, CodeElement element) {
+        // An annotation on a local's type is copied with the offsets that it had, and a call is shorter than what it
+        // replaces.
+        if (element instanceof RuntimeVisibleTypeAnnotationsAttribute) return;
         if (!(element instanceof InvokeDynamicInstruction site)) {
             code.with(element);
             return;

@@ -68,7 +68,8 @@ public final class Prelinker {
         Map<String, byte[]> byName = new LinkedHashMap<>();
         made.forEach((name, bytes) -> {
             List<VerifyError> errors = FORMAT.verify(bytes);
-            if (!errors.isEmpty()) throw errors.getFirst();
+            if (!errors.isEmpty())
+                throw new IllegalStateException("cannot prelink " + name.displayName(), errors.getFirst());
             byName.put(name.packageName() + "." + name.displayName(), bytes);
         });
         return byName;

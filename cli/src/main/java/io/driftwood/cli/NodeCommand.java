@@ -5,6 +5,7 @@ import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
+import io.driftwood.node.LoopCounts;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Endpoints;
 import io.driftwood.server.Server;
@@ -133,10 +134,16 @@ final class NodeCommand implements Runnable {
     private @Nullable Integer loopCore;
 
     @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description = "Threads that serve shards and connections. Default: by the cores that it may use.")
+    private @Nullable Integer loops;
+
+    @Option(
             names = "--shards-per-node",
             paramLabel = "N",
-            description = "How many each node leads at first. Default: ${DEFAULT-VALUE}.")
-    private int shardsPerNode = DirectorySettings.DEFAULT.shardsPerNode();
+            description = "How many each node leads at first. Default: one for each loop that holds shards.")
+    private @Nullable Integer shardsPerNode;
 
     @Option(
             names = "--shard-cap",
@@ -279,11 +286,20 @@ final class NodeCommand implements Runnable {
         return StorageSettings.DEFAULT.withDiskBytes(bytes);
     }
 
+    private LoopCounts loopCounts() {
+
+        return loops == null ? LoopCounts.ONE : LoopCounts.of(loops);
+    }
+
+    private int shardsPerNode() {
+        return shardsPerNode == null ? loopCounts().forShards() : shardsPerNode;
+    }
+
     MemoryPlan memoryPlan() {
         long processBytes = processMemory == null ? ClusterPlan.machineBytes() : Units.parseBytes(processMemory);
         return memory == null
-                ? MemoryPlan.byDefault(processBytes, shardsPerNode)
-                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes, shardsPerNode);
+                ? MemoryPlan.byDefault(processBytes, shardsPerNode())
+                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes, shardsPerNode());
     }
 
     ServerSettings settings() {
@@ -303,8 +319,9 @@ final class NodeCommand implements Runnable {
                         memoryPlan().objectBytes())
                 .withElectionNs(election.toNanos())
                 .with(storage())
+                .with(loopCounts())
                 .with(DirectorySettings.DEFAULT
-                        .withShardsPerNode(shardsPerNode)
+                        .withShardsPerNode(shardsPerNode())
                         .withShardCapBytes(Units.parseBytes(shardCap))
                         .withProgramsPerToken(programsPerToken)
                         .withGraceNs(grace.toNanos())

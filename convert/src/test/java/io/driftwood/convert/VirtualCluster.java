@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Message;
 import io.driftwood.node.HostProcess;
+import io.driftwood.node.LoopCounts;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Link;
@@ -112,7 +113,8 @@ final class VirtualCluster implements AutoCloseable {
                     tuning.directory(),
                     tuning.collector(),
                     tuning.replication(),
-                    new StorageSettings(256 << 10, 2, 4 << 20, 16 << 10));
+                    new StorageSettings(256 << 10, 2, 4 << 20, 16 << 10),
+                    LoopCounts.ONE);
             var usage = HostProcess.NONE;
             node = new ServerNode(settings, process, process, mount(process), usage, ShardObserver.NONE);
             process.begin(node, () -> {});

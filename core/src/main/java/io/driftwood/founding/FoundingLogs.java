@@ -11,6 +11,7 @@ import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,15 +41,17 @@ public final class FoundingLogs {
      * Call it before anything else has looked at the logs.
      *
      * @param node the node's id in the plan, or 0 if that does not list it
+     * @param belongs whether a group is kept in this storage, rather than in another of the node's
      */
-    public static void prepare(FoundingPlan plan, Storage storage, int node) {
+    public static void prepare(FoundingPlan plan, Storage storage, int node, IntPredicate belongs) {
         NavigableSet<Integer> groups = new TreeSet<>();
         storage.groups().stream().map(GroupLog::id).forEach(groups::add);
         if (plan.map().directoryGroup().isOn(node)) groups.add(Refs.DIRECTORY);
         for (ShardEntry shard : plan.map().shards()) if (shard.isOn(node)) groups.add(shard.id());
         // Whoever made the plan has taken account of what this disk lacks.
         storage.acceptLostEnd();
-        groups.forEach(new FoundingLogs(plan, storage, node)::prepare);
+        for (GroupLog log : storage.groups()) if (!belongs.test(log.id())) log.drop();
+        groups.stream().filter(belongs::test).forEach(new FoundingLogs(plan, storage, node)::prepare);
     }
 
     private void prepare(int group) {

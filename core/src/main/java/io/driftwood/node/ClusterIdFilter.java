@@ -15,8 +15,10 @@ import java.util.IdentityHashMap;
  */
 final class ClusterIdFilter implements Network {
     private static final int BYTES = Long.BYTES;
+    private static final int MAX_IDLE_BYTES = 512 << 10;
 
     private final Network network;
+    private final Writer copy = new Writer();
     private final IdentityHashMap<Link, TaggedLink> incoming = new IdentityHashMap<>();
     private final IdentityHashMap<Link, TaggedLink> outgoing = new IdentityHashMap<>();
     private long cluster;
@@ -84,7 +86,9 @@ final class ClusterIdFilter implements Network {
 
         @Override
         public boolean send(byte[] frame, int offset, int length) {
-            return send(new Writer(length + BYTES).raw(frame, offset, length));
+            boolean sent = send(copy.raw(frame, offset, length));
+            copy.reset(MAX_IDLE_BYTES);
+            return sent;
         }
 
         @Override

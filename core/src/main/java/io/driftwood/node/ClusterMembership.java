@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.gc.coordinator.BroadcastTree;
 import io.driftwood.node.MembershipMessage.Announcement;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.node.MembershipMessage.HeartbeatAck;
@@ -21,6 +22,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
 import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -28,7 +30,6 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.RedirectMessage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,8 @@ final class ClusterMembership {
     private final HostProcess host;
     private final ShardObserver observer;
     private final long startedAtNs;
-    private @Nullable HostedGroups groups;
+    private @Nullable LocalDirectoryHost directoryHost;
+    private boolean haveOtherLoopsStarted;
     private @Nullable Runnable whenCopyIsMarked;
     private @Nullable String refusal;
     private long nextIntroductionNs;
@@ -71,10 +73,8 @@ final class ClusterMembership {
         witness = new CommitWitness(self);
         heartbeats = new HeartbeatSender(self);
         readiness = new ReadinessGate(self);
-        salvage = new SalvageParty(self, salvaged, host, this::groups, witness::positions);
-        leaderlessAdmin = new LeaderlessAdmin(self, this::report, (group, member, excuse) -> {
-            if (groups != null) groups.replication.excuse(group, member, excuse);
-        });
+        salvage = new SalvageParty(self, salvaged, host, witness::positions);
+        leaderlessAdmin = new LeaderlessAdmin(self, this::report, self.loops::excuse);
         founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
         startedAtNs = self.loop.nanoTime();
         nextIntroductionNs = startedAtNs;
@@ -84,13 +84,13 @@ final class ClusterMembership {
 
     /** Null until this node has an id. */
     @Nullable
-    HostedGroups groups() {
-        return groups;
+    BroadcastTree broadcastTree() {
+        return directoryHost == null ? null : directoryHost.broadcastTree;
     }
 
     @Nullable
     Coordinator coordinator() {
-        return groups == null ? null : groups.coordinator();
+        return self.loops.main.coordinator();
     }
 
     /** Why a node of another cluster turned this one away, if this one has found no coordinator of its own since. */
@@ -100,12 +100,20 @@ final class ClusterMembership {
     }
 
     void startGroups() {
-        if (groups != null || self.id() == 0) return;
-        LOG.info("{} is node {}", self.settings.address(), self.id());
-        groups = new HostedGroups(self, observer, host.budget(), term -> broadcast(term, self.id(), -1));
-        if (whenCopyIsMarked == null) return;
-        groups.replication.markAsOldCopies();
-        self.storage.whenDurable(self.storage.position(), whenCopyIsMarked);
+        if (self.id() == 0 || haveOtherLoopsStarted) return;
+        var process = new Identity(self.id(), self.incarnation);
+        if (directoryHost == null) {
+            LOG.info("{} is node {}", self.settings.address(), self.id());
+            directoryHost = new LocalDirectoryHost(self, this::learn, term -> broadcast(term, self.id(), -1));
+            self.loops.main.start(process, observer, directoryHost);
+            if (whenCopyIsMarked != null) self.loops.main.withMembers(Replication::markAsOldCopies);
+        }
+        // A seed runs the directory before there is a cluster. Until then nobody can tell whether the other logs are
+        // that cluster's.
+        if (self.identity().isNone()) return;
+        haveOtherLoopsStarted = true;
+        self.loops.startOthers(process, observer, whenCopyIsMarked != null);
+        if (whenCopyIsMarked != null) self.loops.awaitAll(NodeLoop::whenDurable, whenCopyIsMarked);
     }
 
     /** F5. Has the groups start as old copies, and runs the task once their logs say so durably. */
@@ -118,11 +126,11 @@ final class ClusterMembership {
                 self.entry(),
                 self.incarnation,
                 self.loop.nanoTime() - startedAtNs,
-                self.map().version(),
+                self.loops.mapVersion(),
                 host.stats(),
                 self.disk.stats(self.loop.nanoTime()),
-                Objects.requireNonNullElse(self.storage.trouble(), ""),
-                groups == null ? List.of() : groups.report(),
+                Objects.requireNonNullElse(self.loops.trouble(), ""),
+                self.loops.views().flatMap(view -> view.reports().stream()).toList(),
                 self.router.detours());
     }
 
@@ -179,13 +187,13 @@ final class ClusterMembership {
     }
 
     private void heartbeatIfDue() {
-        Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
+        Group directory = self.loops.main.group(Refs.DIRECTORY);
         if (directory != null && directory.leaderNode() != self.id())
             heartbeats.redirect(directory.term(), directory.leaderNode());
-        long fingerprint = groups == null ? 0 : groups.fingerprint();
+        long fingerprint = self.loops.fingerprint();
         if (!heartbeats.isDue(fingerprint)) return;
         heartbeats.sending(fingerprint);
-        if (groups != null) witness.observe(groups.replication);
+        if (directoryHost != null) witness.observe();
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
             heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
@@ -198,7 +206,7 @@ final class ClusterMembership {
     private void onHeartbeatAck(long term, int coordinator) {
         heartbeats.acknowledged(term, coordinator);
         // F6. What it knows of the shards here has been passed on by now.
-        if (groups != null) groups.replication.awaitWitnesses(_ -> false);
+        self.loops.tellMembers(members -> members.awaitWitnesses(_ -> false));
         refusal = null;
     }
 
@@ -315,7 +323,7 @@ final class ClusterMembership {
     }
 
     private void onWitnessed(int node, List<CommitWitness.Commit> commits) {
-        if (groups != null && node != 0 && !self.identity().isNone()) witness.heard(node, commits, groups.replication);
+        if (directoryHost != null && node != 0 && !self.identity().isNone()) witness.heard(node, commits);
     }
 
     private void learn(ClusterIdentity identity) {
@@ -334,7 +342,7 @@ final class ClusterMembership {
     }
 
     private long directoryTerm() {
-        Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
+        Group directory = self.loops.main.group(Refs.DIRECTORY);
         return directory == null ? 0 : directory.term();
     }
 
@@ -349,7 +357,7 @@ final class ClusterMembership {
         if (directory == null) return;
         self.useSeedId();
         startGroups();
-        Replication replication = Objects.requireNonNull(groups).replication;
+        Replication replication = Objects.requireNonNull(self.loops.main.groups()).replication;
         MemberStatus before = replication.status(Refs.DIRECTORY);
         replication.place(Refs.DIRECTORY, directory);
         if (before == null || before.lastIndex() == 0) replication.skipTo(Refs.DIRECTORY, self.bootstrap.latestTerm());
@@ -363,7 +371,7 @@ final class ClusterMembership {
         sendMapIfNewer(from, report.mapVersion());
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
-            redirect(from, Refs.DIRECTORY);
+            self.loops.main.redirect(from, Refs.DIRECTORY);
         } else {
             coordinator.heartbeat(report);
             from.send(new HeartbeatAck(
@@ -372,14 +380,6 @@ final class ClusterMembership {
                             witness.concerning(report.node().id()))
                     .frame());
         }
-    }
-
-    /** R7: says who leads the group, as far as this node knows. A member knows best; for the rest, the routes do. */
-    void redirect(Link to, int id) {
-        Group group = groups == null ? null : groups.replication.group(id);
-        long term = group == null ? self.routes.term(id) : group.term();
-        int leader = group == null ? self.routes.leader(id) : group.likelyLeaderNode();
-        to.send(new RedirectMessage(term, leader == self.id() ? 0 : leader).frame(new Writer(), id));
     }
 
     private void onAnnouncement(long term, int coordinator, ClusterIdentity identity) {

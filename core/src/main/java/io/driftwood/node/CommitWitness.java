@@ -1,7 +1,5 @@
 package io.driftwood.node;
 
-import io.driftwood.raft.MemberStatus;
-import io.driftwood.raft.Replication;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -60,27 +58,33 @@ final class CommitWitness {
     }
 
     /** Notes what this node's own members have committed, and holds them to what it has heard. */
-    void observe(Replication replication) {
-        for (MemberStatus member : replication.status()) {
-            Commit known = latest.get(member.group());
-            if (known != null) replication.witnessed(known.group, known.position, self.id());
-            LogPosition own = replication.committed(member.group());
-            if (own != null) take(List.of(new Commit(member.group(), own.abridged())));
-        }
-        noteRestart(replication);
+    void observe() {
+        holdTo(List.copyOf(latest.values()), self.id());
+        self.loops
+                .views()
+                .forEach(view ->
+                        view.committed().forEach((group, own) -> take(List.of(new Commit(group, own.abridged())))));
+        noteRestart();
     }
 
-    void heard(int node, List<Commit> commits, Replication replication) {
-        for (Commit commit : commits) replication.witnessed(commit.group, commit.position, node);
+    void heard(int node, List<Commit> commits) {
+        holdTo(commits, node);
         take(commits);
-        noteRestart(replication);
+        noteRestart();
+    }
+
+    private void holdTo(List<Commit> commits, int witness) {
+        self.loops.tellMembers(members -> {
+            for (Commit commit : commits) members.witnessed(commit.group, commit.position, witness);
+        });
     }
 
     /** F8: a directory that has been through a full restart may have gone back, and be founding shards a second time. */
-    private void noteRestart(Replication replication) {
+    private void noteRestart() {
         Commit directory = latest.get(Refs.DIRECTORY);
         // So may one that this node has yet to hear from.
-        replication.markFoundings(directory == null || directory.position.past() != 0);
+        boolean marks = directory == null || directory.position.past() != 0;
+        self.loops.tellMembers(members -> members.markFoundings(marks));
     }
 
     /** Nothing is taken from a node of another past, or the cluster could not go on once that node was taken away. */

@@ -6,6 +6,7 @@ import io.driftwood.storage.DiskBudget;
 import io.driftwood.wire.DiskStats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +22,24 @@ final class DiskForecast {
 
     private record Sample(long atNs, long roomBytes) {}
 
-    private final DiskBudget budget;
+    private final Supplier<DiskBudget.Figures> logs;
+    private final long sizeBytes;
+    private final long settingBytes;
     private final long memoryBytes;
     private final List<Sample> samples = new ArrayList<>();
 
-    DiskForecast(DiskBudget budget, long memoryBytes) {
-        this.budget = budget;
-        this.memoryBytes = memoryBytes;
+    /** @param logs the figures of all its logs together */
+    DiskForecast(Supplier<DiskBudget.Figures> logs, long sizeBytes, NodeSettings settings) {
+        this.logs = logs;
+        this.sizeBytes = sizeBytes;
+        settingBytes = settings.storage().diskBytes();
+        memoryBytes = settings.memoryLimitBytes();
+    }
+
+    /** As {@link DiskBudget#limitBytes}, for the whole node. */
+    private long limitBytes() {
+        DiskBudget.Figures now = logs.get();
+        return Math.min(settingBytes + now.setAsideBytes(), now.usedBytes() + now.freeBytes());
     }
 
     /**
@@ -37,26 +49,28 @@ final class DiskForecast {
      * sees to that, by {@link io.driftwood.raft.Group#stateLimitBytes}.
      */
     long offeredBytes() {
-        return Math.min(memoryBytes, DiskBudget.stateLimitBytes(budget.sizeBytes()));
+        return Math.min(memoryBytes, DiskBudget.stateLimitBytes(sizeBytes));
     }
 
     void warnIfSmall() {
-        if (budget.limitBytes() / FULL_SPEED_FACTOR >= memoryBytes) return;
+        if (limitBytes() / FULL_SPEED_FACTOR >= memoryBytes) return;
         LOG.warn(
                 "this node has too little disk for its memory: {} MB, and {} MB of objects need {} to run at full speed."
                         + " It has room for {} MB of objects",
-                budget.limitBytes() >> 20,
+                limitBytes() >> 20,
                 memoryBytes >> 20,
                 FULL_SPEED_FACTOR * memoryBytes >> 20,
                 Math.min(memoryBytes, stateLimitBytes()) >> 20);
     }
 
     private long stateLimitBytes() {
-        return Math.min(DiskBudget.stateLimitBytes(budget.limitBytes()), budget.stateBytes() + budget.growthBytes());
+        return Math.min(
+                DiskBudget.stateLimitBytes(limitBytes()),
+                logs.get().stateBytes() + logs.get().growthBytes());
     }
 
     private long roomBytes() {
-        return stateLimitBytes() - budget.stateBytes();
+        return stateLimitBytes() - logs.get().stateBytes();
     }
 
     void tick(long nowNs) {
@@ -67,9 +81,9 @@ final class DiskForecast {
 
     DiskStats stats(long nowNs) {
         return new DiskStats(
-                budget.usedBytes(),
-                budget.limitBytes(),
-                budget.stateBytes(),
+                logs.get().usedBytes(),
+                limitBytes(),
+                logs.get().stateBytes(),
                 stateLimitBytes(),
                 stateLimitBytes() < memoryBytes,
                 leftMs(nowNs));

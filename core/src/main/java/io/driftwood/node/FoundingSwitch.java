@@ -1,6 +1,5 @@
 package io.driftwood.node;
 
-import io.driftwood.founding.FoundingLogs;
 import io.driftwood.founding.FoundingPlan;
 import io.driftwood.storage.Storage;
 import org.slf4j.Logger;
@@ -32,8 +31,9 @@ final class FoundingSwitch {
             return;
         }
         LOG.info("This node takes part in founding the cluster '{}'", plan.name());
-        FoundingLogs.prepare(plan, storage, self.id());
-        storage.whenDurable(
-                storage.position(), () -> CommitWitness.erase(storage, () -> self.save(plan.identity(), finish)));
+        int node = self.id();
+        self.loops.awaitAll(
+                (each, durable) -> each.prepareFor(plan, node, durable),
+                () -> CommitWitness.erase(storage, () -> self.save(plan.identity(), finish)));
     }
 }

@@ -1,8 +1,12 @@
 package io.driftwood.node;
 
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.storage.Disk;
 import io.driftwood.wire.ProcessStats;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What only the process around a node can tell it. Called on the loop at each heartbeat, so it must not block. */
 @FunctionalInterface
@@ -15,7 +19,20 @@ public interface HostProcess {
         SETTING_DATA_ASIDE
     }
 
+    /**
+     * One more loop of the node's.
+     *
+     * @param disk the node's directory, with completions that come on this loop
+     * @param begin has the loop's own thread run the actor. Until then the main loop may use the loop and the disk as its own
+     */
+    record AddedLoop(Loop loop, Disk disk, Consumer<Actor> begin) {}
+
     ProcessStats stats();
+
+    /** Called only while the node is being made. */
+    default AddedLoop addLoop() {
+        throw new UnsupportedOperationException("this host runs nodes of one loop");
+    }
 
     /** Ends the node in a moment, and starts another on the same disk. If a host can't, the node waits in silence until somebody does. */
     default void restart(Restart how) {}
@@ -25,8 +42,13 @@ public interface HostProcess {
         return new MemoryBudget();
     }
 
-    static HostProcess unmeasured(MemoryBudget budget, Consumer<Restart> restart) {
+    static HostProcess unmeasured(MemoryBudget budget, Consumer<Restart> restart, Supplier<AddedLoop> loops) {
         return new HostProcess() {
+            @Override
+            public AddedLoop addLoop() {
+                return loops.get();
+            }
+
             @Override
             public void restart(Restart how) {
                 restart.accept(how);

@@ -28,7 +28,10 @@ final class NodeContext {
 
     final NodeSettings settings;
     final Loop loop;
+    /** The main loop's, which has the node's own records too. */
     final Storage storage;
+
+    final Loops loops;
     final DiskForecast disk;
     /** Its links are direct, and outside the budget of packets: for replication, and for finding the cluster. */
     final ClusterIdFilter network;
@@ -55,16 +58,20 @@ final class NodeContext {
             Loop loop,
             Network unfiltered,
             Storage storage,
-            MemoryBudget memory,
+            int logCount,
+            HostProcess host,
             FrameHandler relayed) {
         this.settings = settings;
         this.loop = loop;
         this.storage = storage;
-        disk = new DiskForecast(storage.budget(), settings.memoryLimitBytes());
+        MemoryBudget memory = host.budget();
         network = new ClusterIdFilter(unfiltered);
         router = new NodeRouter(
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
         routes = new Routes(router);
+        loops = new Loops(
+                settings, loop, storage, logCount, host, memory, new Loops.Ways(network, router, routes, this::linkTo));
+        disk = new DiskForecast(loops::disk, storage.budget().sizeBytes(), settings);
         incarnation = loop.random().nextLong(1, 1L << 53);
 
         SavedCluster saved = SavedCluster.load(storage);
@@ -95,8 +102,7 @@ final class NodeContext {
     Bootstrap.SeedReport asSeed(long term, boolean ordered) {
         // R8. Seeds whose copies are all damaged must not form a new cluster, which would take itself for the
         // replacement.
-        boolean blank = storage.groups().stream()
-                .allMatch(log -> log.lastIndex() == 0 && storage.quarantine().of(log.id()) == null);
+        boolean blank = loops.views().allMatch(LoopView::isBlank);
         return new Bootstrap.SeedReport(
                 entry(), incarnation, blank, term, settings.seeds(), settings.cluster(), ordered, founding);
     }
@@ -129,8 +135,7 @@ final class NodeContext {
         NodeEntry listed = map.nodeAt(settings.address());
         // The map may lack this node, if it was forgotten while it ran. Restarted on that, it would lose the id by
         // which its groups know it.
-        if (id == 0 || listed != null || storage.groups().stream().allMatch(log -> log.lastIndex() == 0))
-            save(next, () -> {});
+        if (id == 0 || listed != null || loops.views().noneMatch(LoopView::hasEntries)) save(next, () -> {});
         if (id == 0 || listed == null || listed.id() == id) {
             install(next);
         } else {
@@ -152,7 +157,7 @@ final class NodeContext {
         mapFrame = null;
         network.setCluster(map().cluster());
         router.update(map());
-        routes.update(map());
+        loops.tellAll(each -> each.learn(next));
         NodeEntry listed = map().nodeAt(settings.address());
         if (listed == null) return;
         check(id == 0 || id == listed.id(), "a node keeps its id while it runs");

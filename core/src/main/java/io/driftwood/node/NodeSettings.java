@@ -24,7 +24,8 @@ public record NodeSettings(
         DirectorySettings directory,
         CollectorSettings collector,
         ReplicationSettings replication,
-        StorageSettings storage) {
+        StorageSettings storage,
+        LoopCounts loops) {
     public static final long DEFAULT_ELECTION_NS = ReplicationSettings.DEFAULT.electionNs();
 
     public NodeSettings {
@@ -58,24 +59,28 @@ public record NodeSettings(
                 DirectorySettings.DEFAULT,
                 CollectorSettings.DEFAULT,
                 ReplicationSettings.DEFAULT,
-                StorageSettings.DEFAULT);
+                StorageSettings.DEFAULT,
+                LoopCounts.ONE);
     }
 
     NodeSettings withCluster(String name) {
         return new NodeSettings(
-                name, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage);
+                name, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage, loops);
     }
 
     public NodeSettings with(DirectorySettings next) {
-        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, next, collector, replication, storage);
+        return new NodeSettings(
+                cluster, address, host, seeds, memoryLimitBytes, next, collector, replication, storage, loops);
     }
 
     public NodeSettings with(CollectorSettings next) {
-        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, directory, next, replication, storage);
+        return new NodeSettings(
+                cluster, address, host, seeds, memoryLimitBytes, directory, next, replication, storage, loops);
     }
 
     public NodeSettings with(ReplicationSettings next) {
-        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, directory, collector, next, storage);
+        return new NodeSettings(
+                cluster, address, host, seeds, memoryLimitBytes, directory, collector, next, storage, loops);
     }
 
     public NodeSettings withElectionNs(long ns) {
@@ -84,6 +89,11 @@ public record NodeSettings(
 
     public NodeSettings with(StorageSettings next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, next);
+                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, next, loops);
+    }
+
+    public NodeSettings with(LoopCounts next) {
+        return new NodeSettings(
+                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage, next);
     }
 }

@@ -5,6 +5,7 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.founding.FoundingPlan;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.salvage.Standing;
@@ -12,10 +13,10 @@ import io.driftwood.salvage.Succession;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ final class SalvageParty {
 
     private static final Logger LOG = LoggerFactory.getLogger(SalvageParty.class);
 
+    private static final int MAX_UNANSWERED = 16;
+
     private enum State {
         SETTLED,
         /** It takes no order and gives no answer, since what it would say may not be on the disk yet. */
@@ -40,24 +43,25 @@ final class SalvageParty {
 
     private final NodeContext self;
     private final HostProcess host;
-    private final Supplier<@Nullable HostedGroups> groups;
+
     private final Supplier<SortedMap<Integer, LogPosition>> witnessed;
     private final boolean isFrozen;
     private SalvageRecord record;
     private State state = State.SETTLED;
+    private int unanswered;
 
     SalvageParty(
             NodeContext self,
             SalvageRecord record,
             HostProcess host,
-            Supplier<@Nullable HostedGroups> groups,
             Supplier<SortedMap<Integer, LogPosition>> witnessed) {
         this.self = self;
         this.record = record;
         this.host = host;
-        this.groups = groups;
+
         this.witnessed = witnessed;
         isFrozen = !(record.stage() instanceof SalvageRecord.Running);
+        if (isFrozen) self.loops.holdOthers();
     }
 
     static SalvageRecord load(Storage storage, NodeSettings settings) {
@@ -103,8 +107,8 @@ final class SalvageParty {
         }
         record = current();
         SalvageRecord next = record.after(order, self.map().cluster());
-        if (!next.equals(record)) save(next, () -> request.answer(standing()::write));
-        else request.answer(standing()::write);
+        if (!next.equals(record)) save(next, () -> answer(request));
+        else answer(request);
         if (order instanceof SalvageOrder.Switch(long successor)) switchIfPlanned(successor);
     }
 
@@ -112,14 +116,19 @@ final class SalvageParty {
         return record.inCluster(self.map().cluster(), self.settings.cluster());
     }
 
-    private Standing standing() {
-        HostedGroups hosted = groups.get();
-        return Standing.of(
-                self.entry(),
-                self.map(),
-                record,
-                hosted == null ? new TreeMap<>() : hosted.replication.reports(),
-                witnessed.get());
+    private void answer(AdminRequest request) {
+        // The order is repeated until it is answered, and a loop that has stalled must not be left a question for each
+        // time.
+        if (unanswered == MAX_UNANSWERED) return;
+        unanswered++;
+        self.loops.<Map<Integer, RecoveryReport>>askAll(
+                (each, reply) -> reply.accept(each.recoveryReports()), parts -> {
+                    unanswered--;
+                    if (state != State.SETTLED) return;
+                    SortedMap<Integer, RecoveryReport> reports = new TreeMap<>();
+                    for (Map<Integer, RecoveryReport> part : parts) reports.putAll(part);
+                    request.answer(Standing.of(self.entry(), self.map(), record, reports, witnessed.get())::write);
+                });
     }
 
     /** @param answer run unless the node must restart first */
@@ -152,10 +161,8 @@ final class SalvageParty {
     /** Its log is left to come to rest first, since a write that the restart tore would put its end in doubt (S12). */
     private void end(HostProcess.Restart how) {
         state = State.ENDING;
-        HostedGroups hosted = groups.get();
-        if (hosted != null) hosted.replication.close();
-        if (hosted == null && self.storage.hasLostItsEnd()) self.loop.schedule(0, () -> host.restart(how));
-        else self.storage.whenDurable(self.storage.position(), () -> host.restart(how));
+        self.loops.holdOthers();
+        self.loops.awaitAll(NodeLoop::end, () -> host.restart(how));
     }
 
     /** Answers a node of another cluster, and returns true, if this cluster has taken the place of that one. */

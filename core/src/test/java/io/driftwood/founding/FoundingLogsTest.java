@@ -47,7 +47,7 @@ class FoundingLogsTest {
         log.handBack();
         FoundingPlan plan = FoundingPlan.draw(
                 "new", FORMER, Set.of(), copies, Set.of(), FoundingPlan.OtherCopies.KEEP, new SplittableRandom(1));
-        FoundingLogs.prepare(plan, storage, 2);
+        FoundingLogs.prepare(plan, storage, 2, _ -> true);
         return new RaftLog(1, storage, new EntryCache(1024));
     }
 

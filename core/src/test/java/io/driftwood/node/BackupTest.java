@@ -14,7 +14,6 @@ import io.driftwood.platform.Loop;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.MemoryDisk;
-import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
@@ -113,8 +112,8 @@ class BackupTest {
 
     private static Backup check(Disks disks, String... without) {
         List<DirectoryCopy> copies = new ArrayList<>();
-        disks.byNode.forEach((node, files) -> copies.add(
-                DirectoryCopy.read(node, Storage.open(diskWith(files), new StoppedClock(), StorageSettings.SMALL))));
+        disks.byNode.forEach((node, files) ->
+                copies.add(DirectoryCopy.read(node, diskWith(files), new StoppedClock(), StorageSettings.SMALL)));
         return new Backup(copies, Set.of(without));
     }
 
@@ -161,8 +160,8 @@ class BackupTest {
     void soIsOneThatLacksAVoterAndALearnerWhichItMayHavePromoted() {
         start(3);
         Disks all = stopAndCopy(3);
-        DirectoryCopy third = DirectoryCopy.read(
-                "n3", Storage.open(diskWith(all.of("n3")), new StoppedClock(), StorageSettings.SMALL));
+        DirectoryCopy third =
+                DirectoryCopy.read("n3", diskWith(all.of("n3")), new StoppedClock(), StorageSettings.SMALL);
         third.logs()
                 .replaceAll((_, log) -> new DirectoryCopy.LogEnd(
                         log.term(), log.index(), log.configuration().withLearner(new Identity(2, 1)), true));

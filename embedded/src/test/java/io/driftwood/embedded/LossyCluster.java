@@ -8,7 +8,6 @@ import io.driftwood.platform.StillLoop;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
-import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
@@ -104,8 +103,7 @@ final class LossyCluster implements AutoCloseable {
     private static DirectoryCopy read(Path data) {
         try {
             var disk = new ReadOnlyDisk(data, Seal.measure(data));
-            return DirectoryCopy.read(
-                    data.toString(), Storage.open(disk, new StillLoop(new Random()), StorageSettings.DEFAULT));
+            return DirectoryCopy.read(data.toString(), disk, new StillLoop(new Random()), StorageSettings.DEFAULT);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -36,6 +36,26 @@ public final class DiskBudget {
     public record Needs(
             long stateBytes, long largestBytes, long unlimitedBytes, long reserveBytes, long unappliedBytes) {}
 
+    /**
+     * How a log stands with its disk, or several together do.
+     *
+     * @param freeBytes what the file system has free
+     * @param refusedBytes how much more state there would be, if a copy from another member had found room
+     * @param growthBytes see {@link DiskBudget#growthBytes}
+     */
+    public record Figures(
+            long usedBytes, long setAsideBytes, long freeBytes, long stateBytes, long refusedBytes, long growthBytes) {
+        public Figures plus(Figures other) {
+            return new Figures(
+                    usedBytes + other.usedBytes,
+                    setAsideBytes + other.setAsideBytes,
+                    Math.min(freeBytes, other.freeBytes),
+                    stateBytes + other.stateBytes,
+                    refusedBytes + other.refusedBytes,
+                    Math.min(growthBytes + other.growthBytes, Disk.Space.UNLIMITED_BYTES));
+        }
+    }
+
     /** With this many times its objects, garbage included, a node runs at full speed. */
     public static final int FULL_SPEED_FACTOR = 3;
 
@@ -52,6 +72,9 @@ public final class DiskBudget {
 
     /** An entry may become as much state, in one checkpoint and then in its successor, before its segment can go. */
     private static final long ROOM_PER_UNAPPLIED_BYTE = 2;
+
+    /** Longer than a leader waits before it offers a copy again. */
+    private static final long REFUSAL_COUNTS_NS = 30_000_000_000L;
 
     private static final long MEASURE_EVERY_NS = 200_000_000;
 
@@ -72,6 +95,13 @@ public final class DiskBudget {
     /** What the files took at the start. A node whose setting was lowered needs that room to get below it. */
     private long inheritedBytes;
 
+    /** Its part of the {@code disk} setting, which is all of it unless the node has other logs. */
+    private long shareBytes;
+    /** How much more state a copy that was lately refused would have made, and when that was. */
+    private long refusedBytes;
+
+    private long refusedNs;
+
     private int segmentBytes;
     private long reserveBytes;
     private long stateBytes;
@@ -83,6 +113,7 @@ public final class DiskBudget {
     private long largeEntrySinceNs;
     private long largeEntryAskedNs;
     private boolean hasLargeEntryWaiting;
+    private boolean isReviewed;
     private boolean isMeasuring;
     private boolean isFull;
 
@@ -94,6 +125,7 @@ public final class DiskBudget {
         availableBytes = inheritedBytes + space.freeBytes();
         sizeBytes = Math.min(wanted.diskBytes(), space.totalBytes());
         settings = wanted.scaledTo(sizeBytes, disk.blockBytes());
+        shareBytes = settings.diskBytes();
         segmentBytes = settings.segmentBytes();
         scaleSegments();
         reserveFile = new ReserveFile(disk, settings.pageBytes());
@@ -163,7 +195,43 @@ public final class DiskBudget {
     }
 
     private long allowedBytes() {
-        return settings.diskBytes() + disk.bytes(Use.SET_ASIDE);
+        return shareBytes + disk.bytes(Use.SET_ASIDE);
+    }
+
+    /** Sets its part of the setting. Once anything has been written, only {@link #giveUp} may lower that. */
+    public void allow(long bytes) {
+        shareBytes = bytes;
+        scaleSegments();
+    }
+
+    /**
+     * Lowers its part of the setting by at most so much, for another of the node's logs, and says by how much. It gives only room that no
+     * file takes (S8) and that nothing has been promised (S9). Spare files make way meanwhile, so ask again.
+     */
+    public long giveUp(long mostBytes) {
+        long wantedBytes = Math.min(mostBytes, (logRoomBytes() - pendingLogBytes.getAsLong() - segmentBytes) / 2);
+        // Until its first review it does not know what its groups need.
+        if (wantedBytes <= 0 || !isReviewed) return 0;
+        long keptBytes = pendingLogBytes.getAsLong() + slackBytes();
+        removeSparesBeyond(allowedBytes() - wantedBytes - keptBytes);
+        long givenBytes = Math.clamp(allowedBytes() - usedBytes() - keptBytes, 0, wantedBytes);
+        allow(shareBytes - givenBytes);
+        if (givenBytes > 0) inheritedBytes = 0;
+        return givenBytes;
+    }
+
+    public long shareBytes() {
+        return shareBytes;
+    }
+
+    public Figures figures() {
+        return new Figures(
+                usedBytes(),
+                disk.bytes(Use.SET_ASIDE),
+                availableBytes - usedBytes(),
+                stateBytes,
+                refusedBytes,
+                growthBytes());
     }
 
     /** The setting, or the size of the file system if that is less. It does not change while the node runs. */
@@ -201,7 +269,12 @@ public final class DiskBudget {
     public boolean admitCopy(long heldBytes, long copyBytes) {
         if (copyBytes <= heldBytes) return true;
         long growthBytes = copyBytes - heldBytes;
-        if (stateBytes + growthBytes + Math.max(largestBytes, copyBytes) + slackBytes() > ownBytes()) return false;
+        if (stateBytes + growthBytes + Math.max(largestBytes, copyBytes) + slackBytes() > ownBytes()) {
+            refusedBytes = growthBytes;
+            refusedNs = loop.nanoTime();
+            return false;
+        }
+        refusedBytes = 0;
         // Another may come before the next review.
         stateBytes += growthBytes;
         reserveBytes += growthBytes;
@@ -303,12 +376,14 @@ public final class DiskBudget {
     /** Call it several times a second, and more often under {@link #pressure}. */
     public void review(Needs needs) {
         long grownBytes = Math.max(0, needs.stateBytes - stateBytes);
+        isReviewed = true;
         stateBytes = needs.stateBytes;
         largestBytes = needs.largestBytes;
         unlimitedBytes = needs.unlimitedBytes;
         reserveBytes = needs.reserveBytes;
         unappliedBytes = needs.unappliedBytes;
         long nowNs = loop.nanoTime();
+        if (nowNs - refusedNs > REFUSAL_COUNTS_NS) refusedBytes = 0;
         if (nowNs - largeEntryAskedNs > FULL_AFTER_NS / 2) hasLargeEntryWaiting = false;
         boolean hasRoom = logRoomBytes() > 0 && !(hasLargeEntryWaiting && nowNs - largeEntrySinceNs > FULL_AFTER_NS);
         if (hasRoom) hadRoomNs = nowNs;

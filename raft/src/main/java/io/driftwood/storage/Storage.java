@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,13 @@ public final class Storage {
         storage.quarantine.groups().forEach(storage::announce);
         storage.trim();
         return storage;
+    }
+
+    /** Every log in a node's directory, by number, for looking at. */
+    public static List<Storage> openAll(Disk disk, Loop still, StorageSettings settings) {
+        return IntStream.range(0, DiskPart.count(disk))
+                .mapToObj(number -> open(new DiskPart(disk, number), still, settings))
+                .toList();
     }
 
     private Storage(Disk unmetered, Loop loop, StorageSettings wanted) {

@@ -17,7 +17,7 @@ public final class MemoryDisk implements Disk {
 
     private final Loop loop;
     private final int blockBytes;
-    private final TreeMap<String, byte[]> files = new TreeMap<>();
+    private final SortedMap<String, byte[]> files;
     int reads;
 
     /** How long a write of the record of the log's end takes. */
@@ -31,6 +31,11 @@ public final class MemoryDisk implements Disk {
     }
 
     MemoryDisk(Loop loop, int blockBytes) {
+        this(loop, blockBytes, new TreeMap<>());
+    }
+
+    private MemoryDisk(Loop loop, int blockBytes, SortedMap<String, byte[]> files) {
+        this.files = files;
         this.blockBytes = blockBytes;
         this.loop = loop;
     }
@@ -40,6 +45,11 @@ public final class MemoryDisk implements Disk {
         var copy = new MemoryDisk(newLoop, blockBytes);
         files.forEach((name, bytes) -> copy.files.put(name, bytes.clone()));
         return copy;
+    }
+
+    /** The same files, for another loop of the same process. */
+    public MemoryDisk forLoop(Loop other) {
+        return new MemoryDisk(other, blockBytes, files);
     }
 
     /** The files themselves, to damage. */

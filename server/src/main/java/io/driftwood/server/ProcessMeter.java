@@ -4,7 +4,6 @@ import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
@@ -25,7 +24,7 @@ final class ProcessMeter implements HostProcess {
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
 
     private final EventLoop loop;
-    private final FileDisk disk;
+    private final LoopThreads loops;
     private final MemoryBudget budget;
     private final Supplier<List<HostWarning>> warnings;
     private final Consumer<Restart> restart;
@@ -38,13 +37,13 @@ final class ProcessMeter implements HostProcess {
 
     ProcessMeter(
             EventLoop loop,
-            FileDisk disk,
+            LoopThreads loops,
             MemoryBudget budget,
             Supplier<List<HostWarning>> warnings,
             Consumer<Restart> restart) {
         this.warnings = warnings;
         this.restart = restart;
-        this.disk = disk;
+        this.loops = loops;
         this.budget = budget;
         this.loop = loop;
         loop.afterEachTurn(safepoints::look).cpuClock(new CpuClock()::at);
@@ -63,7 +62,7 @@ final class ProcessMeter implements HostProcess {
             // Too seldom ever to be compiled, and so too slow for the loop.
             loop.offload(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
-        Traffic traffic = loop.traffic();
+        Traffic traffic = loops.traffic();
         long bufferBytes = 0;
         long bufferLimitBytes = 0;
         long bufferRefusals = 0;
@@ -87,7 +86,7 @@ final class ProcessMeter implements HostProcess {
                 bufferLimitBytes,
                 bufferRefusals,
                 Math.max(0, threads.getTotalThreadAllocatedBytes()),
-                disk.writes(),
+                loops.writes(),
                 warnings.get());
     }
 
@@ -107,5 +106,10 @@ final class ProcessMeter implements HostProcess {
     @Override
     public void restart(Restart how) {
         restart.accept(how);
+    }
+
+    @Override
+    public AddedLoop addLoop() {
+        return loops.add();
     }
 }

@@ -13,7 +13,6 @@ import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
-import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
 import java.io.ByteArrayInputStream;
@@ -92,8 +91,7 @@ public final class Restore {
         var disk = new ReadOnlyDisk(directory, Seal.measure(directory));
         try {
             return DirectoryCopy.read(
-                    directory.toString(),
-                    Storage.open(disk, new StillLoop(new SecureRandom()), StorageSettings.DEFAULT));
+                    directory.toString(), disk, new StillLoop(new SecureRandom()), StorageSettings.DEFAULT);
         } catch (StorageException e) {
             throw new StorageException(directory + ": " + e.getMessage(), e);
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One life of a node within its process: its sockets, its disk and its loop. */
+/** One life of a node within its process: its sockets, its disk and its loops. */
 final class ServerLife {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int HAND_OVER_SECONDS = 10;
@@ -35,6 +35,7 @@ final class ServerLife {
     private final List<String> notices;
     private final EventLoop loop;
     private final FileDisk disk;
+    private final LoopThreads loops;
 
     private @Nullable ServerNode node;
     private volatile List<HostWarning> warnings = List.of();
@@ -52,6 +53,7 @@ final class ServerLife {
             loop.close();
             throw e;
         }
+        loops = new LoopThreads(loop, disk);
     }
 
     ServerLife begin(ServerSettings settings, Consumer<HostProcess.Restart> restart) {
@@ -76,7 +78,7 @@ final class ServerLife {
     }
 
     private void serve(ServerSettings settings, Consumer<HostProcess.Restart> restart) {
-        var meter = new ProcessMeter(loop, disk, budget, () -> warnings, restart);
+        var meter = new ProcessMeter(loop, loops, budget, () -> warnings, restart);
         loop.start(() -> {
             review();
             if (!disk.submitFrom(loop)) LOG.info("asynchronous I/O is not available, so threads write the log");
@@ -104,7 +106,7 @@ final class ServerLife {
                 running.health(),
                 running.localStatus(),
                 running.statusSnapshot(),
-                loop.traffic(),
+                loops.traffic(),
                 budget.usage(),
                 expiry.left(Instant.now()));
     }
@@ -151,6 +153,7 @@ final class ServerLife {
     private void end(boolean sealed) {
 
         loop.close();
+        loops.close();
         if (sealed) disk.closeSealed();
         else disk.close();
         if (node != null) node.close();

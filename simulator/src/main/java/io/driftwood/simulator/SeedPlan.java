@@ -3,6 +3,7 @@ package io.driftwood.simulator;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.US;
 
+import io.driftwood.node.LoopCounts;
 import io.driftwood.platform.Grouping;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.faults.FaultKind;
@@ -20,6 +21,7 @@ import java.util.Set;
  * @param stormWhileForming whether they begin before the cluster has formed
  * @param groupings each process takes one of these
  * @param relinks whether the programs also relink long-lived trees, while collections crawl
+ * @param loops each start of a node takes one of these
  */
 record SeedPlan(
         int nodes,
@@ -30,7 +32,10 @@ record SeedPlan(
         Tuning tuning,
         WorkloadMix mix,
         List<Grouping> groupings,
-        boolean relinks) {
+        boolean relinks,
+        List<LoopCounts> loops) {
+    private static final List<LoopCounts> SEVERAL_LOOPS =
+            List.of(new LoopCounts(2, 1), new LoopCounts(2, 2), new LoopCounts(3, 2), new LoopCounts(4, 3));
     private static final List<List<Grouping>> GROUPINGS =
             List.of(List.of(Grouping.MEASURED), List.of(Grouping.ALWAYS), List.of(Grouping.MEASURED, Grouping.ALWAYS));
 
@@ -54,9 +59,19 @@ record SeedPlan(
                 Tuning.draw(random),
                 WorkloadMix.draw(random),
                 random.pick(GROUPINGS),
-                false);
-        if (random.chance(30)) return plan.withTightDisks();
-        return random.chance(15) ? plan.withRelinking(random) : plan;
+                false,
+                List.of(LoopCounts.ONE));
+        if (random.chance(30)) plan = plan.withTightDisks();
+        else if (random.chance(15)) plan = plan.withRelinking(random);
+        return random.chance(35) ? plan.withSeveralLoops(random) : plan;
+    }
+
+    private SeedPlan withSeveralLoops(SeededRandom random) {
+        List<LoopCounts> choices = random.chance(50)
+                ? List.of(random.pick(SEVERAL_LOOPS))
+                : List.of(LoopCounts.ONE, random.pick(SEVERAL_LOOPS), random.pick(SEVERAL_LOOPS));
+        return new SeedPlan(
+                nodes, latencyNs, stormNs, stormWhileForming, faults, tuning, mix, groupings, relinks, choices);
     }
 
     /** Collections need more room than the games do, and more round trips for each call. In a few runs they fill the heap all the same. */
@@ -65,23 +80,34 @@ record SeedPlan(
                 tuning.withMemory(random.chance(12) ? 48 << 10 : 1 << 28).withDisk(StorageSettings.SMALL.diskBytes());
         long quickerNs = random.chance(85) ? Math.min(latencyNs, MS) : latencyNs;
         return new SeedPlan(
-                nodes, quickerNs, stormNs, stormWhileForming, faults, roomy, WorkloadMix.NO_GAMES, groupings, false);
+                nodes,
+                quickerNs,
+                stormNs,
+                stormWhileForming,
+                faults,
+                roomy,
+                WorkloadMix.NO_GAMES,
+                groupings,
+                false,
+                loops);
     }
 
     private SeedPlan withRelinking(SeededRandom random) {
         Tuning slow = tuning.withMemory(1 << 28).withCrawlingTraces(random);
-        return new SeedPlan(nodes, Math.min(latencyNs, MS), 6000 * MS, false, faults, slow, mix, groupings, true);
+        return new SeedPlan(
+                nodes, Math.min(latencyNs, MS), 6000 * MS, false, faults, slow, mix, groupings, true, loops);
     }
 
     /** A disk's size limits the heap, so a heap that is not meant to be cramped needs some megabytes. */
     private SeedPlan withTightDisks() {
         Tuning tight = tuning.withDisk(tuning.memoryLimitBytes() < 1 << 20 ? 256 << 10 : 3 << 20);
-        return new SeedPlan(nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings, relinks);
+        return new SeedPlan(
+                nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings, relinks, loops);
     }
 
     @Override
     public String toString() {
-        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s%s"
+        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s%s%n%s"
                 .formatted(
                         nodes,
                         latencyNs / US,
@@ -90,6 +116,7 @@ record SeedPlan(
                         tuning,
                         mix,
                         groupings,
-                        relinks ? ", relinking" : "");
+                        relinks ? ", relinking" : "",
+                        loops);
     }
 }

@@ -66,6 +66,7 @@ public final class Simulation {
         net.groupings(plan.groupings());
         shadows = new ShadowShards(world, plan.tuning().collector());
         cluster = new Cluster(world, net, random.split(), plan.tuning(), shadows, plan.nodes());
+        cluster.loops(plan.loops());
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
         collections = subject == Subject.COLLECTIONS ? new CollectionsWorkload(world, random.split(), workload) : null;
         oracle = new Oracle(world, shadows, workload);

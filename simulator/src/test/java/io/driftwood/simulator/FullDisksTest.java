@@ -119,7 +119,7 @@ class FullDisksTest {
 
     /** Which it can't have done without trimming its log. */
     private static boolean hasLoggedTwiceItsDisk(Machine machine) {
-        var storage = requireNonNull(machine.node()).storage();
+        var storage = requireNonNull(machine.node()).logs().getFirst();
         return storage.writtenBytes() > 2 * storage.budget().limitBytes();
     }
 }

@@ -104,6 +104,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return forNode(listen, advertised, credentials, new MemoryBudget());
     }
 
+    /** One more loop for the same node. It has no connections. */
+    public EventLoop sibling(String threadName) {
+        return NettyTraces.without(
+                () -> new EventLoop(threadName, context.hello, context.credentials, new MemoryBudget()));
+    }
+
     /** @param memory what its connections and their buffers are counted in */
     public static EventLoop forNode(Address listen, String advertised, Credentials credentials, MemoryBudget memory) {
         var hello = new Hello(Link.Role.NODE, advertised, "", new SecureRandom().nextLong());
@@ -227,6 +233,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     @Override
     public void schedule(long delayNs, Runnable task) {
         timers.add(System.nanoTime() + Math.max(0, Math.min(delayNs, MAX_DELAY_NS)), task);
+    }
+
+    @Override
+    public void post(Runnable message) {
+        execute(message);
     }
 
     @Override

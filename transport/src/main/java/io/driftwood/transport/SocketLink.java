@@ -3,6 +3,7 @@ package io.driftwood.transport;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,13 @@ abstract class SocketLink implements Link {
     @Override
     public int queuedBytes() {
         return sendBuffer.bytes() + (connection == null ? 0 : connection.unwrittenBytes());
+    }
+
+    @Override
+    public void reject(MalformedException why) {
+        if (connection == null) return;
+        context.complain("closed the link with " + this + ": " + why.getMessage());
+        connection.close();
     }
 
     /** Asks for {@link #endTurn} to be called. */

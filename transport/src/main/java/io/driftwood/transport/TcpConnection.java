@@ -113,7 +113,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             }
             if (link != null) heard(link);
         } catch (MalformedException e) {
-            malformed(String.valueOf(e.getMessage()));
+            if (link == null) refuse(String.valueOf(e.getMessage()));
+            else link.reject(e);
         } catch (Throwable e) {
             context.loop.fail(e); // Netty would swallow it
         } finally {
@@ -232,15 +233,6 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         buffer.writeIntLE(frame.length()).writeBytes(frame.array(), 0, frame.length());
         sentNs = System.nanoTime();
         channel.writeAndFlush(buffer, channel.voidPromise());
-    }
-
-    private void malformed(String why) {
-        if (link == null) {
-            refuse(why);
-        } else {
-            context.complain("closed the link with " + link + ": " + why);
-            close();
-        }
     }
 
     private void refuse(String why) {

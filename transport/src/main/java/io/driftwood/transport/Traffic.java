@@ -21,6 +21,22 @@ public record Traffic(
         long recentTurnNs,
         long slowTurns) {
 
+    /** Counts in another loop of the same node, which has no connections. */
+    public Traffic withTurnsOf(Traffic other) {
+        return new Traffic(
+                packetsSent,
+                packetsReceived,
+                bytesSent,
+                bytesReceived,
+                framesDropped,
+                peersRefused,
+                connections,
+                turns + other.turns,
+                Math.max(longestTurnNs, other.longestTurnNs),
+                Math.max(recentTurnNs, other.recentTurnNs),
+                slowTurns + other.slowTurns);
+    }
+
     /** Written by the loop alone, without fences: other threads may read figures that are a moment old. */
     static final class TrafficCounters {
         long packetsSent;

@@ -1,5 +1,7 @@
 package io.driftwood.platform;
 
+import io.driftwood.wire.MalformedException;
+
 /** A link that does something to its frames and hands them to another, whose peer and state it reports as its own. */
 public interface ForwardingLink extends Link {
     /** The link that its frames go to now. */
@@ -23,5 +25,10 @@ public interface ForwardingLink extends Link {
     @Override
     default int queuedBytes() {
         return next().queuedBytes();
+    }
+
+    @Override
+    default void reject(MalformedException why) {
+        next().reject(why);
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.platform;
 
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -63,4 +64,12 @@ public interface Link {
 
     /** Bytes waiting to leave. Bulk senders hold back while this is high. */
     int queuedBytes();
+
+    /**
+     * Says that a frame from this link was found to be malformed after {@link Actor#receive} had returned. The effect is that of
+     * throwing there.
+     */
+    default void reject(MalformedException why) {
+        throw why;
+    }
 }

@@ -20,6 +20,14 @@ public interface Loop {
     /** Runs the task on this loop after at least the delay. There is no cancelling: tasks check if they still matter. */
     void schedule(long delayNs, Runnable task);
 
+    /**
+     * Takes a message from another loop of this process, and is the only method that another may call. Those from one loop run
+     * in order, and none is lost. The sender must leave alone whatever it has put in one.
+     */
+    default void post(Runnable message) {
+        schedule(0, message);
+    }
+
     /** Seeded in the simulator, unguessable in production. Not for hot paths. */
     RandomGenerator random();
 

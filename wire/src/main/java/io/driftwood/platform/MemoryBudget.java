@@ -70,13 +70,25 @@ public final class MemoryBudget {
 
     private final Map<Use, Share> shares = new EnumMap<>(Use.class);
 
+    /** One loop's count of what it holds of a share. */
     private static final class Share {
         final long limitBytes;
-        long bytes;
+        /** The counts of all the loops, this one among them. */
+        final List<Share> all;
+
+        long ownBytes;
         long refusals;
 
-        Share(long limitBytes) {
+        Share(long limitBytes, List<Share> all) {
             this.limitBytes = limitBytes;
+            this.all = all;
+            all.add(this);
+        }
+
+        long bytes() {
+            long sum = 0;
+            for (int i = 0; i < all.size(); i++) sum += all.get(i).ownBytes;
+            return sum;
         }
     }
 
@@ -86,13 +98,24 @@ public final class MemoryBudget {
 
     public MemoryBudget(long limitBytes) {
         for (Use use : EnumSet.allOf(Use.class))
-            shares.put(use, new Share((long) ((double) limitBytes / DEFAULT_BYTES * use.defaultBytes)));
+            shares.put(
+                    use, new Share((long) ((double) limitBytes / DEFAULT_BYTES * use.defaultBytes), new ArrayList<>()));
     }
 
     private static long defaultBytes() {
         long sum = 0;
         for (Use use : EnumSet.allOf(Use.class)) sum += use.defaultBytes;
         return sum;
+    }
+
+    /**
+     * The same budget, for another loop of the node. Call it before any other thread sees this one. Each loop writes only its own counts, and
+     * reads the others' as they were a moment ago. So a share can be exceeded only by what several loops admit in the same moment.
+     */
+    public MemoryBudget forAnotherLoop() {
+        var other = new MemoryBudget();
+        shares.forEach((use, share) -> other.shares.put(use, new Share(share.limitBytes, share.all)));
+        return other;
     }
 
     public Account open(Use use) {
@@ -102,7 +125,11 @@ public final class MemoryBudget {
     /** Other threads may ask, and get figures that are a moment old. */
     public List<Usage> usage() {
         List<Usage> all = new ArrayList<>();
-        shares.forEach((use, share) -> all.add(new Usage(use, share.bytes, share.limitBytes, share.refusals)));
+        shares.forEach((use, share) -> all.add(new Usage(
+                use,
+                share.bytes(),
+                share.limitBytes,
+                share.all.stream().mapToLong(each -> each.refusals).sum())));
         return all;
     }
 
@@ -117,7 +144,7 @@ public final class MemoryBudget {
 
         /** An idle share grants anything, so that nothing is too large ever to be served. */
         public boolean hasRoom(long wantedBytes, Priority priority) {
-            return wantedBytes <= roomBytes(priority) || share.bytes == 0;
+            return wantedBytes <= roomBytes(priority) || share.bytes() == 0;
         }
 
         /** As {@link #hasRoom}, for a caller that will refuse something if there is none. */
@@ -129,7 +156,7 @@ public final class MemoryBudget {
 
         /** What is left of the share at this priority, which may be less than nothing. */
         public long roomBytes(Priority priority) {
-            return share.limitBytes / 8 * priority.eighths - share.bytes;
+            return share.limitBytes / 8 * priority.eighths - share.bytes();
         }
 
         public void countRefusal() {
@@ -157,7 +184,7 @@ public final class MemoryBudget {
 
         public void set(long heldBytes) {
             check(heldBytes >= 0, "M1: no more is given back than was taken");
-            share.bytes += heldBytes - bytes;
+            share.ownBytes += heldBytes - bytes;
             bytes = heldBytes;
         }
 
@@ -167,7 +194,7 @@ public final class MemoryBudget {
 
         /** Whether over half of the share is in use. Holders then keep no spare buffers, and slow peers lose theirs. */
         public boolean isScarce() {
-            return share.bytes > share.limitBytes / 2;
+            return share.bytes() > share.limitBytes / 2;
         }
     }
 }

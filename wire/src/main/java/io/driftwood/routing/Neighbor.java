@@ -18,6 +18,7 @@ final class Neighbor implements ForwardingLink {
     /** So much is worth a packet of its own. */
     private static final int FULL_BYTES = 32 << 10;
 
+    private static final int MAX_IDLE_BYTES = 255 << 10;
     private static final long PING_NS = 100_000_000;
     private static final long RELAY_PING_NS = 10_000_000;
     private static final long MIN_PATIENCE_NS = 30_000_000;
@@ -46,6 +47,7 @@ final class Neighbor implements ForwardingLink {
     int program;
 
     private final Consumer<Neighbor> joinLine;
+    private final Writer copy;
     private final RoundTrip roundTrip = RoundTrip.toMember();
     /** With the time that pongs wait for their turn. */
     private long answerNs;
@@ -61,7 +63,9 @@ final class Neighbor implements ForwardingLink {
     private @Nullable PingMessage owed;
     private long owedSinceNs;
 
-    Neighbor(Link link, Consumer<Neighbor> joinLine, long nowNs) {
+    /** @param copy empty between calls, so all neighbours may share it */
+    Neighbor(Link link, Consumer<Neighbor> joinLine, Writer copy, long nowNs) {
+        this.copy = copy;
         this.link = link;
         this.joinLine = joinLine;
         pingedNs = nowNs - PING_NS;
@@ -79,7 +83,9 @@ final class Neighbor implements ForwardingLink {
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
-        return send(new Writer(length + Long.BYTES).raw(frame, offset, length));
+        boolean isQueued = send(copy.raw(frame, offset, length));
+        copy.reset(MAX_IDLE_BYTES);
+        return isQueued;
     }
 
     /** Has it pinged, as if something had been sent. */

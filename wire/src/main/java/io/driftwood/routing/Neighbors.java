@@ -31,6 +31,7 @@ final class Neighbors {
     private final ArrayDeque<Neighbor> nearLine = new ArrayDeque<>();
     private final List<Neighbor> watched = new ArrayList<>();
     private final Writer out = new Writer();
+    private final Writer copy = new Writer();
     private long flushedNs;
 
     Neighbors(Loop loop) {
@@ -43,7 +44,7 @@ final class Neighbors {
     Neighbor of(Link link) {
         Neighbor neighbor = byLink.get(link);
         if (neighbor != null) return neighbor;
-        neighbor = new Neighbor(link, this::joinLine, loop.nanoTime());
+        neighbor = new Neighbor(link, this::joinLine, copy, loop.nanoTime());
         byLink.put(link, neighbor);
         return neighbor;
     }

@@ -2,6 +2,7 @@ package io.driftwood.routing;
 
 import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
 import java.util.HashMap;
@@ -59,6 +60,10 @@ final class ReturnLinks {
             isWarned = true;
             return false;
         }
+
+        /** N7: the sender's fault must not close the relay's link, which others share. */
+        @Override
+        public void reject(MalformedException why) {}
 
         /** N7: never an operator's. */
         @Override

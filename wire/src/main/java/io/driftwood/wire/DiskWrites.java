@@ -19,4 +19,9 @@ public record DiskWrites(long bytes, long syncs, long syncNs, long stalledNs) {
     public static DiskWrites read(Reader in) {
         return new DiskWrites(in.i64(), in.i64(), in.i64(), in.i64());
     }
+
+    public DiskWrites plus(DiskWrites other) {
+        return new DiskWrites(
+                bytes + other.bytes, syncs + other.syncs, syncNs + other.syncNs, stalledNs + other.stalledNs);
+    }
 }

@@ -357,6 +357,10 @@ final class PlacementModel {
         return highestShard < Refs.MAX_SHARD;
     }
 
+    int nextShardId() {
+        return highestShard + 1;
+    }
+
     GroupModel newShard(NodeModel home) {
         GroupModel shard = new GroupModel(++highestShard);
         shard.fresh = true;

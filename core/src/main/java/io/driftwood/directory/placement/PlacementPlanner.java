@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,6 +298,9 @@ public final class PlacementPlanner {
     private NodeModel bestHome(int fairLoad) {
         return model.usable.stream()
                 .min(Comparator.<NodeModel>comparingInt(node -> node.homes)
+                        .thenComparingLong(node -> sharingLoop(node, model.nextShardId())
+                                .filter(shard -> shard.home() == node)
+                                .count())
                         .thenComparing(node -> node.load() >= fairLoad)
                         .thenComparingInt(node -> -node.load()) // Finish a trio before starting another.
                         .thenComparingInt(node -> -spare(node, fairLoad)))
@@ -316,6 +320,11 @@ public final class PlacementPlanner {
                         .thenComparingInt(NodeModel::load)
                         .thenComparingInt(node -> -spare(node, fairLoad)))
                 .orElseThrow();
+    }
+
+    /** A node puts a new member on a loop by its shard's number. With a loop for each shard that it leads, these are on the same one. */
+    private Stream<GroupModel> sharingLoop(NodeModel node, int id) {
+        return node.shards.stream().filter(shard -> (shard.id - id) % settings.shardsPerNode() == 0);
     }
 
     /** Room left on the node's host. Filling the emptiest hosts first leaves the last trio three hosts to be on. */

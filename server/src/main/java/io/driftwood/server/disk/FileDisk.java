@@ -44,7 +44,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final int MAX_RETRIES = 200;
 
     private final Path directory;
-    private final DirectoryLock lock;
+    /** Null if another loop's disk holds it. */
+    private final @Nullable DirectoryLock lock;
+
     private final boolean direct;
     private final OpenFiles recovering;
     private final List<IoThread> threads;
@@ -100,7 +102,12 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private FileDisk(Path directory, DirectoryLock lock, boolean direct, Executor loop) {
+    /** The same directory for another of the node's loops, with queues of its own. Close it before this one. */
+    public FileDisk forLoop(Executor other) {
+        return new FileDisk(directory, null, direct, other);
+    }
+
+    private FileDisk(Path directory, @Nullable DirectoryLock lock, boolean direct, Executor loop) {
         this.directory = directory;
         this.lock = lock;
         this.direct = direct;

@@ -25,8 +25,17 @@ final class ThreadPriorities {
     private static final Set<String> BRIEF = Set.of("VM Thread", "ZDirector", "ZDriverMinor", "ZDriverMajor");
 
     /** A pause of the JVM lasts until every running Java thread has had a core. */
-    private static final Map<String, Long> SLICES_NS =
-            Map.of("disk-log", MIN_SLICE_NS, KEEPER, MIN_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
+    private static final Map<String, Long> SLICES_NS = Map.of(
+            "disk-log",
+            MIN_SLICE_NS,
+            KEEPER,
+            MIN_SLICE_NS,
+            LOOP,
+            400_000L,
+            "driftwood-loop",
+            400_000L,
+            "driftwood-aside",
+            700_000L);
 
     /**
      * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's

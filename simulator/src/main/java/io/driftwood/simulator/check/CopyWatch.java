@@ -4,8 +4,10 @@ import io.driftwood.node.ServerNode;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.World;
+import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Quarantine;
+import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -34,7 +36,11 @@ public final class CopyWatch {
     }
 
     /** @param applied what a replacement must reach */
-    private record SetAside(long applied, Quarantine.Kept kept) {}
+    private record SetAside(long applied, Quarantine.Kept kept, int log) {
+        boolean has(String file) {
+            return kept.files().stream().anyMatch(name -> file.equals(name + DiskPart.ending(log)));
+        }
+    }
 
     public CopyWatch(World world) {
         this.world = world;
@@ -62,8 +68,10 @@ public final class CopyWatch {
         private ClusterMap map = ClusterMap.EMPTY;
         private long turns;
 
-        /** A position in the log that is past the segments of every copy that this process set aside. */
-        private long setAsideAt;
+        /** A position in each log that is past the segments of every copy that this process set aside. */
+        private final long[] setAsideAt;
+
+        private final List<Storage> storages;
 
         private boolean wasFailing;
 
@@ -71,14 +79,18 @@ public final class CopyWatch {
             this.machine = machine;
             this.node = node;
             this.disk = disk;
+            storages = node.logs();
+            setAsideAt = new long[storages.size()];
         }
 
         public void afterTurn(ClusterMap latest) {
             map = latest;
             // The salvaged cluster's directory begins afresh. Its former log holds no object, and is deleted.
             if (isSalvaged && node.map().ancestry().isFounding()) held.remove(Refs.DIRECTORY);
-            if (!node.storage().quarantine().isEmpty()) noteQuarantine();
-            List<GroupLog> logs = node.storage().groups();
+            for (Storage storage : storages) if (!storage.quarantine().isEmpty()) noteQuarantine(storage);
+            List<GroupLog> logs = new ArrayList<>();
+            for (Storage storage : storages)
+                for (GroupLog log : storage.groups()) if (storageOf(log.id()) == storage) logs.add(log);
             held.values().removeIf(log -> hasGone(log, logs));
             for (GroupLog log : logs) {
                 if (log.lastIndex() == 0 || isFormerDirectory(log.id())) continue;
@@ -86,7 +98,7 @@ public final class CopyWatch {
                 Reach reach = reach(log.id());
                 reach.logged = Math.max(reach.logged, log.lastIndex());
             }
-            boolean isFailing = node.storage().readTrouble() != null;
+            boolean isFailing = storages.stream().anyMatch(storage -> storage.readTrouble() != null);
             if (isFailing && !wasFailing) world.count("reads: seen failing");
             wasFailing = isFailing;
             if (turns++ % TURNS_PER_STATUS != 0) return;
@@ -102,18 +114,22 @@ public final class CopyWatch {
             return isSalvaged && group == Refs.DIRECTORY && node.map().cluster() != map.cluster();
         }
 
-        private void noteQuarantine() {
-            Quarantine quarantine = node.storage().quarantine();
+        private Storage storageOf(int group) {
+            return storages.get(node.loopOf(group));
+        }
+
+        private void noteQuarantine(Storage storage) {
+            Quarantine quarantine = storage.quarantine();
             for (int group : quarantine.groups()) {
                 Quarantine.Kept kept = quarantine.of(group);
                 SetAside known = setAside.get(group);
                 if (kept == null || group == Quarantine.UNKNOWN_GROUPS || (known != null && known.kept == kept))
                     continue;
-                setAside.put(group, new SetAside(reach(group).applied, kept));
+                setAside.put(group, new SetAside(reach(group).applied, kept, storages.indexOf(storage)));
                 // A founding sets copies aside in the first turn. Any others that are found then were set aside by an
                 // earlier process.
                 if (turns > 0 || node.map().ancestry().isFounding())
-                    setAsideAt = node.storage().position();
+                    setAsideAt[storages.indexOf(storage)] = storage.position();
                 world.count("copies: set aside");
                 boolean wasPassedOver = isSalvaged && kept.why().endsWith("was founded on another copy");
                 if (!disk.hasRotted() && !wasPassedOver && !isAbandoned(group))
@@ -124,7 +140,7 @@ public final class CopyWatch {
         private boolean hasGone(GroupLog log, List<GroupLog> logs) {
             if (log.lastIndex() > 0 && logs.contains(log)) return false;
             int group = log.id();
-            if (node.storage().quarantine().of(group) != null && logs.contains(log) && setAside.containsKey(group))
+            if (storageOf(group).quarantine().of(group) != null && logs.contains(log) && setAside.containsKey(group))
                 return true;
             world.count("copies: deleted once replaced");
             if (!isElsewhere(group, reach(group).applied)) fail(group, "its log");
@@ -134,7 +150,7 @@ public final class CopyWatch {
         private void destroyed(String file) {
             for (int group : new ArrayList<>(setAside.keySet())) {
                 SetAside copy = setAside.get(group);
-                if (copy == null || !copy.kept.files().contains(file) || isStillWritten(group, file)) continue;
+                if (copy == null || !copy.has(file) || isStillWritten(group, file)) continue;
                 GroupLog log = held.get(group);
                 if ((log != null && log.lastIndex() >= copy.applied) || isElsewhere(group, copy.applied))
                     setAside.remove(group);
@@ -145,8 +161,8 @@ public final class CopyWatch {
         /** A segment that was still in memory when it was set aside has yet to be written. */
         private boolean isStillWritten(int group, String file) {
             return file.startsWith("log-")
-                    && node.storage().quarantine().of(group) != null
-                    && node.storage().durable() < setAsideAt;
+                    && storageOf(group).quarantine().of(group) != null
+                    && storageOf(group).durable() < setAsideAt[node.loopOf(group)];
         }
 
         private void fail(int group, String what) {

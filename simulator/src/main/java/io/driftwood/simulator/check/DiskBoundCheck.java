@@ -4,8 +4,10 @@ import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.DiskBudget;
+import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -15,7 +17,7 @@ import java.util.Objects;
 public final class DiskBoundCheck {
     private final World world;
     private final String machine;
-    private final Storage storage;
+    private final List<Storage> logs;
     private final SimulatedDisk disk;
     private final long limitBytes;
 
@@ -26,10 +28,10 @@ public final class DiskBoundCheck {
     private long lastBytes;
     private boolean wasPressed;
 
-    public DiskBoundCheck(World world, String machine, Storage storage, SimulatedDisk disk, long limitBytes) {
+    public DiskBoundCheck(World world, String machine, List<Storage> logs, SimulatedDisk disk, long limitBytes) {
         this.world = world;
         this.machine = machine;
-        this.storage = storage;
+        this.logs = logs;
         this.disk = disk;
         this.limitBytes = limitBytes;
         startBytes = disk.usedBytes();
@@ -40,23 +42,24 @@ public final class DiskBoundCheck {
         if (limitBytes == Disk.Space.UNLIMITED_BYTES) return;
         long bytes = disk.usedBytes();
         // Writes that were allowed while a copy was set aside may land after it has been given up.
-        setAsideBytes = Math.max(quarantinedBytes(), bytes > limitBytes / 2 ? setAsideBytes : 0);
+        setAsideBytes = Math.max(
+                logs.stream().mapToLong(this::quarantinedBytes).sum(), bytes > limitBytes / 2 ? setAsideBytes : 0);
         if (bytes > lastBytes && bytes > Math.max(startBytes, limitBytes + setAsideBytes))
             world.fail("a node takes more disk than it may", machine + ": " + bytes + " bytes of " + limitBytes);
         lastBytes = bytes;
-        if (storage.budget().refusedWrites() > 0)
+        if (logs.stream().anyMatch(log -> log.budget().refusedWrites() > 0))
             world.fail("a node has no room to checkpoint and trim", machine + ": " + bytes + " bytes of " + limitBytes);
-        boolean isPressed = storage.budget().pressure() != DiskBudget.Pressure.NONE;
+        boolean isPressed = logs.stream().anyMatch(log -> log.budget().pressure() != DiskBudget.Pressure.NONE);
         if (isPressed && !wasPressed) world.count("disks: short of room for the log");
         wasPressed = isPressed;
     }
 
-    private long quarantinedBytes() {
+    private long quarantinedBytes(Storage storage) {
         Quarantine quarantine = storage.quarantine();
         return quarantine.groups().stream()
                 .flatMap(group -> Objects.requireNonNull(quarantine.of(group)).files().stream())
                 .distinct()
-                .mapToLong(disk::bytesOf)
+                .mapToLong(file -> disk.bytesOf(file + DiskPart.ending(logs.indexOf(storage))))
                 .sum();
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.simulator.cluster;
 
 import io.driftwood.directory.coordinator.DirectoryMember;
 import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.node.LoopCounts;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
@@ -35,6 +36,7 @@ public final class Cluster implements AutoCloseable {
     final CopyWatch copies;
     final SimulatedNetwork net;
     boolean watchesCopies = true;
+    List<LoopCounts> loops = List.of(LoopCounts.ONE);
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
@@ -100,6 +102,11 @@ public final class Cluster implements AutoCloseable {
     /** All but those that are gone for good. */
     public List<Machine> machines() {
         return machines.stream().filter(machine -> !machine.isGone()).toList();
+    }
+
+    /** Each node that starts from now on takes one of these, so it may come back with more loops or fewer. */
+    public void loops(List<LoopCounts> choices) {
+        loops = choices;
     }
 
     public Tuning tuning() {

@@ -3,8 +3,6 @@ package io.driftwood.simulator.cluster;
 import io.driftwood.node.HostProcess;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
-import io.driftwood.platform.Actor;
-import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
@@ -19,8 +17,6 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageException;
-import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +30,9 @@ public final class Machine {
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private @Nullable ServerNode node;
+    /** The checks that follow each turn of any of the running node's loops. */
+    private Runnable afterTurn = () -> {};
+
     private boolean gone;
 
     Machine(Cluster cluster, SimulatedHost host, SeededRandom random) {
@@ -48,16 +47,7 @@ public final class Machine {
         if (node != null || gone) return;
         cluster.world.log(this + " starts");
         Tuning tuning = cluster.tuning;
-        var settings = new NodeSettings(
-                Cluster.NAME,
-                host.address(),
-                host.toString(),
-                cluster.seeds(),
-                tuning.memoryLimitBytes(),
-                tuning.directory(),
-                tuning.collector(),
-                tuning.replication(),
-                tuning.storage());
+        NodeSettings settings = settings(tuning);
         SimulatedProcess loop = host.start(random);
         process = loop;
         slowDown(1, 1);
@@ -77,7 +67,8 @@ public final class Machine {
                     disk.mount(loop),
                     HostProcess.unmeasured(
                             new MemoryBudget(tuning.budgetBytes()),
-                            how -> cluster.world.after(0, () -> restart(loop, how))),
+                            how -> cluster.world.after(0, () -> restart(loop, how)),
+                            () -> addLoop(loop)),
                     isChecked ? witness : ShardObserver.NONE);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
@@ -90,10 +81,10 @@ public final class Machine {
         var bound = new DiskBoundCheck(
                 cluster.world,
                 toString(),
-                started.storage(),
+                started.logs(),
                 disk,
                 tuning.storage().diskBytes());
-        loop.begin(cluster.salvages() == 0 ? started : droppingFormerPrograms(started), () -> {
+        afterTurn = () -> {
             if (!isChecked) {
                 cluster.observe(started);
                 return;
@@ -104,33 +95,33 @@ public final class Machine {
             cluster.observe(started);
             if (cluster.watchesCopies) copies.afterTurn(cluster.map());
             bound.afterTurn();
-        });
+        };
+        // Former programs' frames may still be on their way. A real node closes such a connection, and any other bad
+        // frame is a bug.
+        if (cluster.salvages() > 0) loop.overlook("is not the key of program");
+        loop.begin(started, afterTurn);
         started.start();
         if (cluster.isBeingFounded()) started.found();
     }
 
-    /** Their frames may still be on their way. A real node closes such a connection, and any other bad frame is still a bug. */
-    private static Actor droppingFormerPrograms(ServerNode node) {
-        return new Actor() {
-            @Override
-            public void receive(Link from, Reader frame) {
-                try {
-                    node.receive(from, frame);
-                } catch (MalformedException e) {
-                    if (!String.valueOf(e.getMessage()).contains("is not the key of program")) throw e;
-                }
-            }
+    private NodeSettings settings(Tuning tuning) {
+        return new NodeSettings(
+                Cluster.NAME,
+                host.address(),
+                host.toString(),
+                cluster.seeds(),
+                tuning.memoryLimitBytes(),
+                tuning.directory(),
+                tuning.collector(),
+                tuning.replication(),
+                tuning.storage(),
+                cluster.loops.size() == 1 ? cluster.loops.getFirst() : random.pick(cluster.loops));
+    }
 
-            @Override
-            public void disconnected(Link link) {
-                node.disconnected(link);
-            }
-
-            @Override
-            public boolean endTurn() {
-                return node.endTurn();
-            }
-        };
+    private HostProcess.AddedLoop addLoop(SimulatedProcess main) {
+        SimulatedProcess other = main.addLoop();
+        return new HostProcess.AddedLoop(
+                other, disk.mountAlso(other), actor -> other.begin(actor, () -> afterTurn.run()));
     }
 
     private void restart(SimulatedProcess asking, HostProcess.Restart how) {

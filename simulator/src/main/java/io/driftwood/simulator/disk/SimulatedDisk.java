@@ -3,6 +3,7 @@ package io.driftwood.simulator.disk;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.StillLoop;
 import io.driftwood.storage.Disk;
+import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
@@ -29,7 +30,7 @@ public final class SimulatedDisk {
 
     private final RandomGenerator random;
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
-    private @Nullable Mount mounted;
+    private final List<Mount> mounted = new ArrayList<>();
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 1_000_000;
     private Consumer<String> destroyed = _ -> {};
@@ -52,13 +53,18 @@ public final class SimulatedDisk {
     /** The disk as a new process sees it. Completions come as the loop's timers. Any earlier process has crashed. */
     public Disk mount(Loop loop) {
         crash();
-        mounted = new Mount(loop);
-        return mounted;
+        return mountAlso(loop);
+    }
+
+    /** The same for another loop of the process that has it mounted, with queues of its own. */
+    public Disk mountAlso(Loop loop) {
+        mounted.add(new Mount(loop));
+        return mounted.getLast();
     }
 
     /** Cuts the power. Nothing more completes; unsynced writes are kept, lost or torn, and unsynced files may go. */
     public void crash() {
-        mounted = null;
+        mounted.clear();
         hasCutAnEndRecord |= !unfinishedCopies.isEmpty();
         files.values().removeIf(file -> !file.wasEverSynced() && random.nextBoolean());
         for (SimulatedFile file : files.values()) file.crash(random, BLOCK_BYTES);
@@ -85,8 +91,28 @@ public final class SimulatedDisk {
 
     /** Crashes, and loses everything. */
     public void wipe() {
-        mounted = null;
+        mounted.clear();
         files.clear();
+    }
+
+    /** How many logs it has the files of. */
+    public int logs() {
+        return files.keySet().stream().mapToInt(DiskPart::numberOf).max().orElse(0) + 1;
+    }
+
+    /** Loses all the files of one log, while no node runs on it. */
+    public void loseLog(int number) {
+        files.keySet().removeIf(name -> DiskPart.numberOf(name) == number);
+    }
+
+    /** Puts another disk's files of one log in place of its own. */
+    public void takeLog(int number, SimulatedDisk from) {
+        loseLog(number);
+        from.files.forEach((name, file) -> {
+            if (DiskPart.numberOf(name) == number) files.put(name, file.copy());
+        });
+        hasRotted |= from.hasRotted;
+        hasCutAnEndRecord |= from.hasCutAnEndRecord || !from.unfinishedCopies.isEmpty();
     }
 
     /** The disk of a node that has set its data aside: it has only the files that stay. This one is left as it is. */
@@ -127,15 +153,15 @@ public final class SimulatedDisk {
         return loss.toString();
     }
 
-    /** What a node would find if the power failed now, and no unsynced write was kept. It is for looking at: nothing that it writes is done. */
-    public Storage inspect(StorageSettings settings) {
+    /** The logs that a node would find if the power failed now, and no unsynced write was kept. It is for looking at: nothing that it writes is done. */
+    public List<Storage> inspect(StorageSettings settings) {
         Loop stopped = new StillLoop(random);
         SimulatedDisk synced = copy();
         files.forEach((name, file) -> {
             if (file.wasEverSynced()) synced.files.put(name, file.syncedCopy());
             else synced.files.remove(name);
         });
-        return Storage.open(synced.mount(stopped), stopped, settings);
+        return Storage.openAll(synced.mount(stopped), stopped, settings);
     }
 
     /** S12. Whether the log's end could rightly be in doubt. */
@@ -313,13 +339,13 @@ public final class SimulatedDisk {
         }
 
         private void begin(IoQueue kind) {
-            if (mounted != this) return;
+            if (!mounted.contains(this)) return;
             queues.get(kind.ordinal()).getFirst().begin().run();
             loop.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> end(kind));
         }
 
         private void end(IoQueue kind) {
-            if (mounted != this) return;
+            if (!mounted.contains(this)) return;
             if (hung.contains(kind)) {
                 loop.schedule(HUNG_POLL_NS, () -> end(kind));
                 return;

@@ -118,17 +118,25 @@ public final class DiskScenes {
         ServerNode node = victim.node();
         if (node == null) return false;
         // Until then the disk may have more than the node has called durable.
-        for (int i = 0; i < 10_000 && node.storage().durable() < node.storage().position(); i++) world.runFor(MS / 10);
-        if (node.storage().durable() < node.storage().position()) return false;
-        List<Long> durable = lastIndexes(node.storage());
+        for (int i = 0; i < 10_000 && isWriting(node); i++) world.runFor(MS / 10);
+        if (isWriting(node)) return false;
+        List<List<Long>> durable =
+                node.logs().stream().map(DiskScenes::lastIndexes).toList();
         victim.crash(true);
         if (random.chance(50)) cluster.machines().forEach(machine -> machine.crash(true));
         String how = victim.disk().loseEndOfLog(earlier);
         askedOperator.spoilt(victim);
-        Storage found = victim.disk().inspect(cluster.tuning().storage());
-        if (!lastIndexes(found).equals(durable) && found.lost().isEmpty() && !found.hasLostItsEnd())
-            world.fail("a log that has lost its end passes for a whole one", victim + ": " + how);
+        List<Storage> logs = victim.disk().inspect(cluster.tuning().storage());
+        for (int number = 0; number < logs.size(); number++) {
+            Storage found = logs.get(number);
+            if (!lastIndexes(found).equals(durable.get(number)) && found.lost().isEmpty() && !found.hasLostItsEnd())
+                world.fail("a log that has lost its end passes for a whole one", victim + ": " + how);
+        }
         return true;
+    }
+
+    private static boolean isWriting(ServerNode node) {
+        return node.logs().stream().anyMatch(log -> log.durable() < log.position());
     }
 
     private static List<Long> lastIndexes(Storage storage) {
@@ -137,11 +145,13 @@ public final class DiskScenes {
 
     /** Whether a restart would find every copy, with all that had been applied. */
     private boolean couldRestart(Machine machine, List<MemberStatus> before) {
-        Storage found = machine.disk().inspect(cluster.tuning().storage());
-        if (!found.quarantine().isEmpty() || found.hasLostItsEnd() || found.record("cluster") == null) return false;
+        List<Storage> found = machine.disk().inspect(cluster.tuning().storage());
+        if (found.stream().anyMatch(log -> !log.quarantine().isEmpty() || log.hasLostItsEnd())
+                || found.getFirst().record("cluster") == null) return false;
         for (MemberStatus member : before) {
             if (machine.member(member.group()) != null
-                    && found.group(member.group()).lastIndex() < member.appliedIndex()) return false;
+                    && found.stream().allMatch(log -> log.group(member.group()).lastIndex() < member.appliedIndex()))
+                return false;
         }
         return true;
     }

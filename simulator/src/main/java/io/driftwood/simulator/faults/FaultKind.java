@@ -18,6 +18,7 @@ public enum FaultKind {
     RESET,
     /** One group hears nothing, on any node. */
     GROUP_OUTAGE,
+    /** A whole node, or one of its loops. */
     PAUSE,
     /** A slow loop or a slow disk. */
     SLOW,

@@ -105,7 +105,9 @@ final class MachineFaults {
         if (!mayLoseDisk(victim)) return false;
         takeDown(victim, "crashes and loses its disk", durationNs);
         if (random.chance(50)) oldDisks.put(victim, victim.disk().copy());
-        victim.disk().wipe();
+        int log = oneLogOf(victim);
+        if (log < 0) victim.disk().wipe();
+        else victim.disk().loseLog(log);
         askedOperator.spoilt(victim);
         return true;
     }
@@ -120,9 +122,22 @@ final class MachineFaults {
         takeDown(victim, "crashes and goes back to an old disk", durationNs);
         askedOperator.spoilt(victim);
         SimulatedDisk takenOut = victim.disk().copy();
-        victim.replaceDisk(Objects.requireNonNull(oldDisks.remove(victim)));
+        SimulatedDisk old = Objects.requireNonNull(oldDisks.remove(victim));
+        int log = oneLogOf(victim);
+        if (log < 0) victim.replaceDisk(old);
+        else victim.disk().takeLog(log, old);
         if (random.chance(50)) oldDisks.put(victim, takenOut);
         return true;
+    }
+
+    /** On a disk with several logs, the one that a fault strikes alone; or -1 if it strikes all. */
+    private int oneLogOf(Machine victim) {
+        int logs = victim.disk().logs();
+        if (logs == 1 || random.chance(30)) return -1;
+        int log = random.nextInt(logs);
+        world.log("  but only its log " + log);
+        world.count("loops: one log of several is lost or old");
+        return log;
     }
 
     boolean corrupt(Machine victim, long durationNs) {
@@ -211,8 +226,16 @@ final class MachineFaults {
 
     boolean pause(String who, @Nullable SimulatedProcess process, long durationNs) {
         if (process == null || process.isPaused()) return false;
-        process.pause();
-        active.add(who + " is paused", durationNs, process::resume);
+        List<SimulatedProcess> loops = process.loops();
+        if (loops.size() > 1 && random.chance(70)) {
+            SimulatedProcess loop = random.pick(loops);
+            loop.stall();
+            world.count("loops: one of several stalls");
+            active.add(who + "'s loop " + loops.indexOf(loop) + " stalls", durationNs, loop::resume);
+        } else {
+            process.pause();
+            active.add(who + " is paused", durationNs, process::resume);
+        }
         return true;
     }
 

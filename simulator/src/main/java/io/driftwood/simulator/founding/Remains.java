@@ -116,14 +116,14 @@ record Remains(
         disks.forEach((address, disk) -> {
             NodeEntry node = map.nodeAt(address);
             if (node == null) return;
-            Storage storage = disk.inspect(settings);
-            for (GroupLog group : storage.groups()) {
-                var log = new RaftLog(group.id(), storage, new EntryCache(1));
-                if (group.id() != Refs.DIRECTORY && !log.isEmpty())
-                    copies.add(new Held(
-                            new ShardCopy(group.id(), node.id(), log.positionAt(log.lastIndex())),
-                            log.positionAt(log.commitIndex())));
-            }
+            for (Storage storage : disk.inspect(settings))
+                for (GroupLog group : storage.groups()) {
+                    var log = new RaftLog(group.id(), storage, new EntryCache(1));
+                    if (group.id() != Refs.DIRECTORY && !log.isEmpty())
+                        copies.add(new Held(
+                                new ShardCopy(group.id(), node.id(), log.positionAt(log.lastIndex())),
+                                log.positionAt(log.commitIndex())));
+                }
         });
         return copies;
     }

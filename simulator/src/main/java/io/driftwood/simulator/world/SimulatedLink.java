@@ -1,6 +1,7 @@
 package io.driftwood.simulator.world;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ final class SimulatedLink implements Link {
     /** Hands a frame that was sent on this link to the far end, if anyone is there. */
     void deliver(byte[] frame) {
         SimulatedLink end = farEnd();
-        if (end != null) end.owner.run(() -> end.owner.actor().receive(end, Reader.of(frame)));
+        if (end != null) end.owner.run(() -> end.receive(frame));
     }
 
     /** The same for a whole packet, which the far end spends time on. */
@@ -156,9 +157,22 @@ final class SimulatedLink implements Link {
             end.owner.spend(costs.packetNs());
             for (byte[] frame : frames) {
                 end.owner.spend(costs.toReceiveNs(new FrameInFlight(owner.host, peer, frame).requestsToServe()));
-                end.owner.actor().receive(end, Reader.of(frame));
+                end.receive(frame);
             }
         });
+    }
+
+    private void receive(byte[] frame) {
+        try {
+            owner.actor().receive(this, Reader.of(frame));
+        } catch (MalformedException e) {
+            reject(e);
+        }
+    }
+
+    @Override
+    public void reject(MalformedException why) {
+        owner.malformed(why);
     }
 
     private @Nullable SimulatedLink farEnd() {

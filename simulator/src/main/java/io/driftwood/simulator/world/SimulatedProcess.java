@@ -5,6 +5,7 @@ import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a node or a program: its loop and its links. A turn takes time, so events fall into batches. */
@@ -39,10 +41,16 @@ public final class SimulatedProcess implements Loop, Network {
     /** Packets from programs, of which a turn takes only its fill, as a real node's does. */
     private final ArrayDeque<Runnable> programsInput = new ArrayDeque<>();
 
+    /** The other loops of its node. Each has turns of its own and no links, and ends with this one. */
+    private final List<SimulatedProcess> otherLoops = new ArrayList<>();
+
+    private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
+
     private final boolean hasCosts;
     private final Runnable endTurn = this::endTurn;
     private Runnable afterTurn = () -> {};
     private @Nullable Actor actor;
+    private @Nullable String overlooked;
     private boolean alive = true;
     private boolean paused;
     private boolean inTurn;
@@ -78,6 +86,28 @@ public final class SimulatedProcess implements Loop, Network {
     @Override
     public void schedule(long delayNs, Runnable task) {
         world.after(spentNs + Math.max(0, delayNs), () -> run(task));
+    }
+
+    /** Each event takes the oldest, so messages keep their order whatever their delays. */
+    @Override
+    public void post(Runnable message) {
+        messages.add(message);
+        world.after(
+                hasCosts ? WAKE_NS : random.below(turnNs),
+                () -> run(() -> messages.remove().run()));
+    }
+
+    /** One more loop in the same process. */
+    public SimulatedProcess addLoop() {
+        var other = new SimulatedProcess(host, random);
+        other.turnNs = turnNs;
+        otherLoops.add(other);
+        return other;
+    }
+
+    /** This one first. */
+    public List<SimulatedProcess> loops() {
+        return Stream.concat(Stream.of(this), otherLoops.stream()).toList();
     }
 
     /** The loop hears of it after a while, now and then a long one, so that elections and copies meet offloaded work. */
@@ -175,20 +205,35 @@ public final class SimulatedProcess implements Loop, Network {
         return busyNs;
     }
 
+    /** From now on a malformed frame does not fail the run, if this is what is wrong with it. */
+    public void overlook(String complaint) {
+        overlooked = complaint;
+    }
+
+    void malformed(MalformedException why) {
+        if (overlooked == null || !String.valueOf(why.getMessage()).contains(overlooked)) throw why;
+    }
+
     Actor actor() {
         return Objects.requireNonNull(actor);
     }
 
     /** The most that a turn takes. With small slices, long turns make marking and checkpoints slow. */
     public void turnNs(long most) {
-        turnNs = most;
+        for (SimulatedProcess loop : loops()) loop.turnNs = most;
     }
 
     public void pause() {
+        loops().forEach(SimulatedProcess::stall);
+    }
+
+    /** Pauses this loop, and no other of its process. */
+    public void stall() {
         paused = true;
     }
 
     public void resume() {
+        otherLoops.forEach(SimulatedProcess::resume);
         paused = false;
         List<Runnable> tasks = List.copyOf(heldUp);
         heldUp.clear();
@@ -198,7 +243,7 @@ public final class SimulatedProcess implements Loop, Network {
     /** @param silently as when the power fails, so that no peer is told */
     public void kill(boolean silently) {
         if (!alive) return;
-        alive = false;
+        for (SimulatedProcess loop : loops()) loop.alive = false;
         host.process = null;
         host.refuses = !silently;
         if (silently) return;

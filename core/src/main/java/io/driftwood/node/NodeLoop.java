@@ -1,0 +1,344 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.directory.coordinator.DirectoryHost;
+import io.driftwood.founding.FoundingLogs;
+import io.driftwood.founding.FoundingPlan;
+import io.driftwood.platform.Link;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.message.RecoveryReport;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardObserver;
+import io.driftwood.storage.DiskBudget;
+import io.driftwood.storage.Quarantine;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.SessionId;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.FenceMessage;
+import io.driftwood.wire.message.ProgramHeader;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.TermCheckMessage;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One of a node's loops: its members, and the frames that are for them. Every method is called on that loop. */
+final class NodeLoop implements LoopView {
+    final LoopContext self;
+
+    private final EarlyFrames early;
+    private final ProgramWitnesses witnesses;
+    private final ProgramHeader header = new ProgramHeader();
+    private final TermCheckMessage termCheck = new TermCheckMessage();
+    private @Nullable ProgramKeys knownKeys;
+    private @Nullable HostedGroups groups;
+    /** While its log still says that it is another cluster's, a restart would set aside whatever the members had acknowledged. */
+    private boolean isChangingOwner;
+
+    private int node;
+
+    NodeLoop(LoopContext self) {
+        this.self = self;
+        early = new EarlyFrames(self.loop());
+        witnesses = new ProgramWitnesses(self.loop());
+    }
+
+    void learn(ClusterIdentity identity) {
+        if (knownKeys == null) knownKeys = new ProgramKeys(identity.secret());
+        self.routes().update(identity.map());
+    }
+
+    /** @param directory null on any loop but the main one */
+    void start(Identity process, ShardObserver observer, @Nullable DirectoryHost directory) {
+        node = process.node();
+        long cluster = self.map().cluster();
+        isChangingOwner = LogOwner.isOtherThan(cluster, self.storage());
+        if (isChangingOwner) LogOwner.setCopiesAside(self.storage());
+        groups = new HostedGroups(self, process, observer, directory);
+        if (self.number() != 0 && LogOwner.of(self.storage()) != cluster)
+            LogOwner.save(cluster, self.storage(), () -> isChangingOwner = false);
+    }
+
+    /** Turns its log into one of the new cluster's. See {@link FoundingSwitch}. */
+    void prepareFor(FoundingPlan plan, int id, Runnable whenDurable) {
+        Storage storage = self.storage();
+        FoundingLogs.prepare(plan, storage, id, self::holds);
+        if (self.number() == 0) whenDurable(whenDurable);
+        else LogOwner.save(plan.map().cluster(), storage, whenDurable);
+    }
+
+    /** Runs the task once all that is in its log now is durable. */
+    void whenDurable(Runnable task) {
+        self.storage().whenDurable(self.storage().position(), task);
+    }
+
+    /** Closes its members, and runs the task once its log has come to rest. */
+    void end(Runnable atRest) {
+        withMembers(Replication::close);
+        if (groups == null && self.storage().hasLostItsEnd()) self.loop().schedule(0, atRest);
+        else whenDurable(atRest);
+    }
+
+    /** See {@link Replication#reports}. */
+    SortedMap<Integer, RecoveryReport> recoveryReports() {
+        SortedMap<Integer, RecoveryReport> reports = groups == null ? new TreeMap<>() : groups.replication.reports();
+        reports.keySet().removeIf(group -> !self.holds(group));
+        return reports;
+    }
+
+    /** Null until it has been started. */
+    @Nullable
+    HostedGroups groups() {
+        return groups;
+    }
+
+    /** Does nothing until it has been started. */
+    void withMembers(Consumer<Replication> action) {
+        if (groups != null) action.accept(groups.replication);
+    }
+
+    /** Takes a frame for one of its groups, from a party that may send its type. */
+    void handle(MessageType type, int group, Link from, Reader body) {
+        if (isChangingOwner) return;
+        // First, since a shard drops a WRITE that has overtaken the one before it.
+        early.release();
+        if (type.sender() == MessageType.Sender.PROGRAM) fromProgram(type, group, from, body);
+        else fromOthers(type, group, from, body);
+    }
+
+    private void fromOthers(MessageType type, int group, Link from, Reader body) {
+        switch (type) {
+            case REPLICATION -> {
+                if (groups != null) groups.replication.receive(group, body);
+            }
+            case TERM_CHECK -> {
+                if (groups != null)
+                    groups.replication.answerTermCheck(
+                            group, termCheck.read(body).number(), from);
+            }
+            case WHO_LEADS -> {
+                Group member = group(group);
+                if (member != null && member.likelyLeaderNode() != 0)
+                    from.send(new RedirectMessage(member.term(), member.likelyLeaderNode()).frame(new Writer(), group));
+            }
+            case ASK -> {
+                AdminRequest request = AdminRequest.admit(from, AskMessage.read(body));
+                if (request != null) handleShardQuery(request);
+            }
+            case SHARD_MARK,
+                    SHARD_MARK_ACK,
+                    SHORTCUT,
+                    MOVE,
+                    MOVE_ACK,
+                    DELIVER,
+                    DELIVER_ACK,
+                    INQUIRE,
+                    PASSED_READ,
+                    STEP,
+                    PROBE,
+                    PROBE_ACK -> nodeToShard(type, group, from, body);
+            default -> throw new MalformedException("a node does not take " + type);
+        }
+    }
+
+    private void fromProgram(MessageType type, int group, Link from, Reader body) {
+        int program = header.read(body).program();
+        boolean forDirectory = type == MessageType.RENEW || type == MessageType.LEAVE || type == MessageType.REPORTED;
+        if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
+        ProgramKeys keys = knownKeys;
+        if (keys != null && !keys.isValid(program, header.key()))
+            throw new MalformedException("that is not the key of program " + program + " in this cluster");
+        Coordinator coordinator = forDirectory ? coordinator() : null;
+        Milestone seen = header.seen();
+        if (coordinator != null) {
+            if (!witnesses.turnAway(group(group), program, seen, from))
+                coordinator.fromProgram(type, program, from, body);
+        } else if (keys == null || forDirectory) redirect(from, group);
+        else programToShard(type, group, header.session(), seen, keys, from, body);
+    }
+
+    private void programToShard(
+            MessageType type,
+            int group,
+            long session,
+            @Nullable Milestone seen,
+            ProgramKeys keys,
+            Link from,
+            Reader body) {
+
+        Shard shard = ledShard(group);
+        if (shard == null) {
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, session, seen, keys, from, kept));
+            return;
+        }
+        int program = SessionId.program(session);
+        if (witnesses.turnAway(group(group), program, seen, from)) return;
+        if (type == MessageType.FENCE)
+            shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
+        else shard.fromProgram(type, session, from, body);
+    }
+
+    private void nodeToShard(MessageType type, int group, Link from, Reader body) {
+        Shard shard = ledShard(group);
+        if (shard == null) keepOrRedirect(group, from, body, kept -> nodeToShard(type, group, from, kept));
+        else shard.fromNode(type, from, body);
+    }
+
+    private @Nullable Shard ledShard(int group) {
+
+        return groups == null ? null : groups.ledShard(group);
+    }
+
+    private void keepOrRedirect(int group, Link from, Reader body, Consumer<Reader> later) {
+        Group member = group(group);
+        boolean isAboutToServe = member != null && member.leaderNode() == node && !member.isLeading();
+        if (member == null || !isAboutToServe || !early.keep(member, body, later)) redirect(from, group);
+    }
+
+    private void handleShardQuery(AdminRequest request) {
+        Shard shard = ledShard(request.number());
+        if (shard == null) {
+            request.refuse("This node does not lead shard " + request.argument(0) + ".");
+            return;
+        }
+        try {
+            long[] targets =
+                    request.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
+            if (request.command() == AdminCommand.OBJECT) showObject(request, shard, targets);
+            else shard.findReferrers(targets, found -> request.answer(out -> out.list(found, Referrer::write)));
+        } catch (IllegalArgumentException e) {
+            request.refuse(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void showObject(AdminRequest request, Shard shard, long[] refs) {
+        if (refs.length == 1) shard.show(refs[0], request::answer, request::refuse);
+        else request.refuse(AdminCommand.NO_SUCH_OBJECT);
+    }
+
+    /** R7: says who leads the group, as far as this node knows. A member knows best; for the rest, the routes do. */
+    void redirect(Link to, int id) {
+        Group group = group(id);
+        long term = group == null ? self.routes().term(id) : group.term();
+        int leader = group == null ? self.routes().leader(id) : group.likelyLeaderNode();
+        to.send(new RedirectMessage(term, leader == node ? 0 : leader).frame(new Writer(), id));
+    }
+
+    void disconnected(Link link) {
+        if (groups != null) groups.replication.disconnected(link);
+    }
+
+    /**
+     * Returns whether there is more to do.
+     *
+     * @param isHeld whether a salvage has stopped the node, so that its members have no turns
+     */
+    boolean endTurn(boolean isHeld) {
+        early.release();
+        boolean busy = groups != null && !isHeld && !isChangingOwner && groups.endTurn();
+        busy |= early.release();
+        // S12. Until the groups have noted the loss, a batch would hide it from the next start.
+        if (groups != null || !self.storage().hasLostItsEnd()) self.storage().flush();
+        return busy;
+    }
+
+    @Nullable
+    Coordinator coordinator() {
+        return groups == null ? null : groups.coordinator();
+    }
+
+    @Nullable
+    Shard shard(int id) {
+        return groups == null ? null : groups.shard(id);
+    }
+
+    @Nullable
+    Group group(int id) {
+        return groups == null ? null : groups.replication.group(id);
+    }
+
+    @Nullable
+    MemberStatus member(int group) {
+        return groups == null ? null : groups.replication.status(group);
+    }
+
+    @Override
+    public long mapVersion() {
+        return self.map().version();
+    }
+
+    @Override
+    public List<MemberStatus> members() {
+        return groups == null ? List.of() : groups.replication.status();
+    }
+
+    @Override
+    public List<NodeReport.MemberReport> reports() {
+        return groups == null ? List.of() : groups.report();
+    }
+
+    @Override
+    public long fingerprint() {
+        return groups == null ? 0 : groups.fingerprint();
+    }
+
+    @Override
+    public SortedMap<Integer, LogPosition> committed() {
+        SortedMap<Integer, LogPosition> positions = new TreeMap<>();
+        if (groups == null) return positions;
+        for (MemberStatus member : members()) {
+            LogPosition own = groups.replication.committed(member.group());
+            if (own != null) positions.put(member.group(), own);
+        }
+        return positions;
+    }
+
+    @Override
+    public boolean leadsAny() {
+        return groups != null && groups.replication.leadsAny();
+    }
+
+    @Override
+    public boolean hasEntries() {
+        return self.storage().groups().stream().anyMatch(log -> log.lastIndex() > 0);
+    }
+
+    @Override
+    public boolean isBlank() {
+        Storage storage = self.storage();
+        return storage.groups().stream()
+                .allMatch(log -> log.lastIndex() == 0 && storage.quarantine().of(log.id()) == null);
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        return self.storage().trouble();
+    }
+
+    @Override
+    public DiskBudget.Figures disk() {
+        return self.storage().budget().figures();
+    }
+
+    @Override
+    public boolean keepsUnknownFiles() {
+        return self.storage().quarantine().of(Quarantine.UNKNOWN_GROUPS) != null;
+    }
+}
