@@ -60,6 +60,22 @@ public record Tuning(
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, patient, replication, storage, budgetBytes);
     }
 
+    /** With one object marked in a turn, and turns of up to so long, so that a small shard takes as long as a real one. */
+    public Tuning withSlowMarks(long longTurnNs) {
+        var slow = new CollectorSettings(
+                1,
+                collector.resendNs(),
+                collector.absentNs(),
+                collector.idleCycleNs(),
+                collector.garbagePercent(),
+                collector.minGarbage(),
+                collector.maxRemoteSatb(),
+                collector.filterSize(),
+                collector.directShards(),
+                collector.deepHops());
+        return new Tuning(memoryLimitBytes, longTurnNs, diskNs, directory, slow, replication, storage, budgetBytes);
+    }
+
     public Tuning withMemory(long limitBytes) {
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }
