@@ -3,13 +3,12 @@
 **Decision.** These failures were seen after leases, salvage, founding and conversion came in, and are not mended. None has a test that is expected to fail, since a seed
 gives another run once any schedule changes. Replay them at the commit that is named. Each needs to be traced, and then a fix, or a file in [bugs/](bugs/README.md).
 
-## Three seeds of 4,000, at `42db0915`
+## Two seeds of 4,000, at `42db0915`
 
 | seed | it says | what is known |
 |---|---|---|
 | 5100985 | a committed entry was lost | After a salvage on n4 and n5, n1 applies another first entry of shard 1. But n1 was left out, and leads a directory of its own in the same term as n4 does. So `ShadowShards` seems to be comparing two clusters. That is from reading the trace, and is not proved |
 | 5100300 | `NoSuchElementException` | `FoundingScene.audit` finds no member of the directory that is at the open phase, just after a founding on an interrupted one. A node of the earlier founding was still running, so the scene may have taken its map. The exception is in the check |
-| 5102323 | boundaries keep breaking in a clean outage | Not traced. It delays collection, and frees nothing. A new kind of contact with an absent party (Q3), such as the release of a lease, would explain it |
 
 ## Other leads
 

@@ -13,6 +13,7 @@ package io.driftwood.gc;
  * @param filterSize pairs of entries in a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree
  * @param deepHops a mark that has gone from shard to shard so many times in a row looks for shortcuts (S1); at most 255
+ * @param progressNs how often the leader of a small shard logs the progress of its mark (G10)
  */
 public record CollectorSettings(
         int sliceWork,
@@ -24,10 +25,10 @@ public record CollectorSettings(
         int maxRemoteSatb,
         int filterSize,
         int directShards,
-        int deepHops) {
+        int deepHops, long progressNs) {
     /** Cycles and sweeps are paced for a mark, or a cycle, that takes this many times as long as the last. */
     public static final double MARGIN = 1.25;
 
     public static final CollectorSettings DEFAULT = new CollectorSettings(
-            8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64);
+            8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64, 1_000_000_000L);
 }

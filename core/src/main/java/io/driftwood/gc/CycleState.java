@@ -32,8 +32,11 @@ public final class CycleState {
     /** The shards that take part in this cycle. */
     private BitSet present = new BitSet();
 
-    /** The local SATB set, and the marks that have arrived: objects to trace from, unless freed since or allocated black. */
+    /** Objects that are known to be marked, by the barrier, another shard or a leader. A new leader traces from them. */
     private final Bitmap markRoots = new Bitmap();
+
+    /** G10: objects that have been scanned, and whose targets are all safe in some log. A new leader takes them as black. */
+    private final Bitmap finished = new Bitmap();
 
     /** References to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
     private final LongQueue remoteSatb = new LongQueue();
@@ -91,6 +94,16 @@ public final class CycleState {
         return markRoots;
     }
 
+    public Bitmap finished() {
+        return finished;
+    }
+
+    /** G6: the objects of a word that the sweep has yet to free. */
+    public long garbage(int word) {
+        check(phase == Phase.SWEEPING, "G6: garbage is known only once the whole mark is in the log");
+        return heap.live().word(word) & ~markRoots.word(word) & ~allocatedInCycle.word(word);
+    }
+
     public LongQueue remoteSatb() {
         return remoteSatb;
     }
@@ -131,7 +144,7 @@ public final class CycleState {
     }
 
     public void beginSweeping() {
-        check((phase == Phase.TRACING || phase == Phase.SWEEPING) && !opening, "G6: only a finished mark is swept");
+        check(phase == Phase.TRACING && !opening, "G6: only a finished mark is swept");
         phase = Phase.SWEEPING;
     }
 
@@ -186,6 +199,7 @@ public final class CycleState {
     public void end(Phase next) {
         phase = next;
         markRoots.clearAll();
+        finished.clearAll();
         allocatedInCycle.clearAll();
         allocatedBlack.clearAll();
         remoteSatb.restartAt(0);
@@ -209,7 +223,7 @@ public final class CycleState {
     }
 
     public long residentBytes() {
-        return markRoots.sizeBytes()
+        return markRoots.sizeBytes() + finished.sizeBytes()
                 + allocatedInCycle.sizeBytes()
                 + allocatedBlack.sizeBytes()
                 + postOutage.sizeBytes()
@@ -218,7 +232,7 @@ public final class CycleState {
 
     /** At most, for a heap whose bitmaps have so many words. */
     public long checkpointBytes(int words) {
-        return Long.BYTES * (4L * words + remoteSatb.size());
+        return Long.BYTES * (5L * words + remoteSatb.size());
     }
 
     public void write(ChunkedBuffer out) {
@@ -228,7 +242,11 @@ public final class CycleState {
         for (LongBuffer chunk : remoteSatb.chunks()) out.share(chunk);
         expired.write(out.next());
         boundary.write(out.next());
-        for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.write(out);
+        for (Bitmap bits : bitmaps()) bits.write(out);
+    }
+
+    private List<Bitmap> bitmaps() {
+        return List.of(markRoots, finished, allocatedInCycle, allocatedBlack, postOutage);
     }
 
     public void read(Reader in) {
@@ -243,6 +261,6 @@ public final class CycleState {
         for (int left = in.count(8); left > 0; left--) remoteSatb.add(in.i64());
         expired = ExpiredPrograms.read(in);
         boundary = OutageBoundary.read(in);
-        for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.read(in);
+        for (Bitmap bits : bitmaps()) bits.read(in);
     }
 }

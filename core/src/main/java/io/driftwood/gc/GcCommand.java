@@ -19,7 +19,7 @@ public sealed interface GcCommand {
     /** G3. */
     record Trace(long cycle, ExpiredPrograms fence) implements GcCommand {}
 
-    /** G6: the verdict. The term that it names for each shard travels beside it. */
+    /** G6: the verdict, that the mark is over. */
     record Sweep(long cycle) implements GcCommand {}
 
     /** Whether a shard logs it before it answers. A leader whose log is stuck still answers the others. */

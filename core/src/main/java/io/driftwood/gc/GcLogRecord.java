@@ -21,7 +21,13 @@ public enum GcLogRecord implements Coded {
     /** Q3: the outage boundary is broken. */
     FORGET(5),
     /** {@code cycle:i64 position:i64}: so much of the remote SATB queue has been acknowledged (G9). */
-    SATB_TRIM(6);
+    SATB_TRIM(6),
+    /** {@code cycle:i64 firstWord:i32 word:i64...}: objects that the leader has marked, which become mark roots (G6, G10). */
+    MARKED(7),
+    /** The same, for objects that no later leader need scan (G10). */
+    FINISHED(8),
+    /** {@code cycle:i64}: the mark is over, and all that it found is among the mark roots (G6). */
+    MARK_COMPLETE(9);
 
     private static final Codes<GcLogRecord> CODES = Codes.of(GcLogRecord.class);
 

@@ -10,11 +10,11 @@ public enum Phase implements Coded {
     BARRIER_ON(0),
     /** G3: the leader is marking. */
     TRACING(1),
-    /** G6: the verdict has come, and part of the garbage has been freed. */
+    /** G6: the result of the mark is in the log, and any leader can free the garbage. */
     SWEEPING(2),
     /** The cycle ran to its end here. Also the phase before the first cycle. */
     SWEPT(3),
-    /** G6, G7: this shard lost its marks or overflowed its remote SATB queue, and frees nothing more in this cycle. */
+    /** G7: this shard has left the cycle, as when its remote SATB queue overflows, and frees nothing more in it. */
     GAVE_UP(4);
 
     private static final Codes<Phase> CODES = Codes.of(Phase.class);

@@ -1,5 +1,6 @@
 package io.driftwood.gc;
 
+import java.util.function.IntToLongFunction;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.ScanBatch;
@@ -81,6 +82,7 @@ public final class Tracer {
     private final Writer wideRefs = new Writer();
 
     private int wideAt;
+    private int wideSlot;
 
     public Tracer(Heap heap, Policy policy) {
         this.heap = heap;
@@ -121,6 +123,19 @@ public final class Tracer {
 
     public boolean hasGrey() {
         return depth > 0 || isInWide() || backlogCursor >= 0;
+    }
+
+    public boolean hasTakenRoots() {
+        return takenWords == ALL_TAKEN;
+    }
+
+    /** The objects that are black at this instant, by the word. Later tracing does not show in it. */
+    public IntToLongFunction scannedSoFar() {
+        while (depth > 0) postpone(stack[--depth]);
+        Bitmap reached = marked.snapshot();
+        Bitmap grey = backlog.snapshot();
+        if (isInWide()) grey.set(wideSlot);
+        return word -> reached.word(word) & ~grey.word(word);
     }
 
     /** Whether it has turned out that every object is a root. */
@@ -201,6 +216,7 @@ public final class Tracer {
                 // L7: between two pieces a write could shift an edge to behind the scan, and tell no barrier.
                 heap.copy(batch[i], ObjectLayout.refOffset(0), Long.BYTES * refs, wideRefs.truncate(0));
                 wideAt = 0;
+                wideSlot = batch[i];
             } else {
                 postpone(batch[i]);
             }

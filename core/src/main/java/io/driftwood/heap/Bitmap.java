@@ -99,6 +99,15 @@ public final class Bitmap {
         return more;
     }
 
+    /** A copy, which shares each chunk until either of the two changes that. */
+    public Bitmap snapshot() {
+        Bitmap copy = new Bitmap();
+        copy.chunks = chunks.clone();
+        Arrays.fill(owned, NONE);
+        copy.owned = owned.clone();
+        return copy;
+    }
+
     public void clearAll() {
         Arrays.fill(chunks, NONE);
     }

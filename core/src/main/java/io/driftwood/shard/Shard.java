@@ -103,7 +103,7 @@ public final class Shard implements StateMachine {
     }
 
     public GcCommandHandler gcCommandHandler() {
-        return leader == null ? (_, _, _) -> {} : leader.collector;
+        return leader == null ? (_, _) -> {} : leader.collector;
     }
 
     /** Answers the reads and proposes the writes that the turn has batched. */

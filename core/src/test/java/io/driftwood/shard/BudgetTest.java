@@ -74,12 +74,12 @@ class BudgetTest {
     @Test
     void probesOfALogThatIsStuckDoNotPileUp() {
         var probe = new GcCommand.Open(ExpiredPrograms.NONE);
-        for (int i = 0; i < 20_000; i++) rig.leader.gcCommandHandler().command(probe, 0, _ -> {});
+        for (int i = 0; i < 20_000; i++) rig.leader.gcCommandHandler().command(probe, _ -> {});
         assertTrue(usage(Use.READS).bytes() + usage(Use.PROPOSALS).bytes() < 16 << 10);
 
         rig.settle();
         List<ShardGcStatus> answers = new ArrayList<>();
-        rig.leader.gcCommandHandler().command(probe, 0, answers::add);
+        rig.leader.gcCommandHandler().command(probe, answers::add);
         rig.settle();
         assertEquals(1, answers.size());
     }
@@ -128,7 +128,7 @@ class BudgetTest {
         long large = large();
         hoard(large, 80);
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
-        rig.command(new GcCommand.Open(new ExpiredPrograms(100, new int[] {1})), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(100, new int[] {1})));
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
     }
 
@@ -258,7 +258,7 @@ class BudgetTest {
             if (rig.program.frames.poll() != null) served++;
         }
         assertEquals(RequestHandler.MAX_SESSIONS, served);
-        rig.command(new GcCommand.Open(new ExpiredPrograms(served, new int[0])), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(served, new int[0])));
         write(served + 1, 1, List.of());
         rig.settle();
         rig.nextReply();
@@ -272,7 +272,7 @@ class BudgetTest {
         }
         assertEquals(RequestHandler.MAX_SESSIONS, rig.program.frames.size());
         rig.program.frames.clear();
-        rig.command(new GcCommand.Open(new ExpiredPrograms(1, new int[0])), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(1, new int[0])));
         send(
                 MessageType.READ,
                 2 * RequestHandler.MAX_SESSIONS,
@@ -323,7 +323,7 @@ class BudgetTest {
         assertWithinBudget();
         long refusals = usage(Use.PROPOSALS).refusals();
         write(300, 1, List.of(Rig.allocation(new Writer())));
-        rig.leader.gcCommandHandler().command(new GcCommand.Open(ExpiredPrograms.NONE), 0, _ -> {});
+        rig.leader.gcCommandHandler().command(new GcCommand.Open(ExpiredPrograms.NONE), _ -> {});
         assertEquals(refusals, usage(Use.PROPOSALS).refusals());
         rig.isLogStuck = false;
         rig.settle();

@@ -31,7 +31,7 @@ class CollectionInATurnTest {
     private final MemoryBudget memory = new MemoryBudget();
     /** A slice takes one word of roots, or exports one program's. */
     private final Rig rig =
-            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64), memory);
+            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64, 1L << 30), memory);
 
     @AfterEach
     void close() {
@@ -50,7 +50,7 @@ class CollectionInATurnTest {
         rig.failOver();
         rig.trace(1);
         assertTrue(rig.poll().passive());
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertArrayEquals(objects, rig.follower.objects());
     }
 
@@ -98,7 +98,7 @@ class CollectionInATurnTest {
             }
         };
         for (int i = 0; i < FRAMES; i++)
-            rig.leader.gcCommandHandler().command(new GcCommand.Open(new ExpiredPrograms(i, new int[0])), 0, _ -> {});
+            rig.leader.gcCommandHandler().command(new GcCommand.Open(new ExpiredPrograms(i, new int[0])), _ -> {});
         rig.settle();
 
         Shard copy = rig.newMember();
@@ -140,7 +140,7 @@ class CollectionInATurnTest {
 
         rig.barrierOn(1);
         rig.trace(1);
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertEquals(0, rig.follower.objects().length);
     }
 
@@ -158,7 +158,7 @@ class CollectionInATurnTest {
     }
 
     private void fenceAll() {
-        rig.command(new GcCommand.Open(new ExpiredPrograms(1 + PROGRAMS, new int[] {1})), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(1 + PROGRAMS, new int[] {1})));
     }
 
     private long bytesOf(MemoryBudget.Use use) {

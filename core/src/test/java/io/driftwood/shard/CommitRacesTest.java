@@ -125,7 +125,7 @@ class CommitRacesTest {
     @Test
     void q3AnAbsentShardsAcknowledgementBreaksTheBoundary() {
         OutageBoundary boundary = new OutageBoundary(1, new int[] {OTHER_SHARD}, new int[0]);
-        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD}), 0);
+        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD}));
         post(OTHER_SHARD, rig.allocate());
         assertEquals(1, rig.poll().boundary());
         receive(takeSent().getFirst().ack());
@@ -137,7 +137,7 @@ class CommitRacesTest {
     @Test
     void g1WhatAnAbortPutsBackIsMarked() {
         try (Rig slow =
-                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64))) {
+                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64, 1L << 30))) {
             for (int slices = 0; slices < 12; slices++) {
                 long object = slow.allocate(Rig.REMOTE);
                 slow.setRoot(object);
@@ -174,7 +174,7 @@ class CommitRacesTest {
         rig.failOver();
         rig.settle();
         assertTrue(rig.poll().passive());
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertTrue(rig.leader.contains(target));
     }
 

@@ -60,7 +60,7 @@ class FreedMemoryTest implements MemoryHelper {
                     .toArray()));
             rig.barrierOn(1);
             rig.trace(1);
-            rig.command(new GcCommand.Sweep(1), rig.term);
+            rig.command(new GcCommand.Sweep(1));
             for (int i = 0; i < OBJECTS; i++) {
                 rig.nowNs += 1_000_000;
                 rig.settle();

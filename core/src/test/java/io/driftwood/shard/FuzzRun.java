@@ -71,7 +71,6 @@ final class FuzzRun implements ShardObserver {
 
     private FrameKind kind = FrameKind.READ;
     private long cycle;
-    private long verdictTerm;
     private long arrivals;
     private @Nullable Restore restore;
 
@@ -233,11 +232,10 @@ final class FuzzRun implements ShardObserver {
         slices();
         rig.acknowledgeMarks();
         ShardGcStatus answer = rig.poll();
-        if (answer.passive()) verdictTerm = answer.term();
         if (answer.phase().isOver()) rig.barrierOn(++cycle);
         else if (answer.phase() == Phase.BARRIER_ON) rig.trace(cycle);
         else if (answer.passive() || answer.phase() == Phase.SWEEPING)
-            rig.command(new GcCommand.Sweep(cycle), verdictTerm);
+            rig.command(new GcCommand.Sweep(cycle));
     }
 
     private void collectLocally() {

@@ -105,7 +105,7 @@ class LeasesTest {
     }
 
     private void fenceHolder() {
-        rig.command(new GcCommand.Open(new ExpiredPrograms(HOLDER, new int[0])), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(HOLDER, new int[0])));
     }
 
     private void pass(long ms) {

@@ -31,7 +31,7 @@ class RacesTest {
 
     private void sweep(long cycle) {
         assertTrue(rig.poll().passive());
-        rig.command(new GcCommand.Sweep(cycle), rig.term);
+        rig.command(new GcCommand.Sweep(cycle));
     }
 
     @Test
@@ -111,14 +111,17 @@ class RacesTest {
     }
 
     @Test
-    void g6AVerdictForAnEarlierLeaderFreesNothing() {
-        long garbage = rig.allocate();
+    void g6ALeaderThatComesAfterTheVerdictFindsAllTheMarksAgainBeforeItFreesAnything() {
+        long child = rig.allocate();
+        long parent = rig.allocate(child);
+        rig.allocate();
+        rig.setRoot(parent);
         rig.barrierOn(1);
         rig.trace(1);
+        assertTrue(rig.poll().passive());
         rig.failOver();
-        rig.command(new GcCommand.Sweep(1), rig.term - 1);
-        assertEquals(Phase.GAVE_UP, rig.poll().phase());
-        assertTrue(rig.leader.contains(garbage));
+        rig.command(new GcCommand.Sweep(1));
+        assertArrayEquals(new long[] {child, parent}, rig.follower.objects());
     }
 
     @Test
@@ -149,13 +152,13 @@ class RacesTest {
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(nextSlot + 1);
         rig.leader.fromNode(MessageType.MOVE, rig.otherShard, Reader.of(save.toArray()));
-        rig.command(new GcCommand.BarrierOn(1, boundary, shards), 0);
+        rig.command(new GcCommand.BarrierOn(1, boundary, shards));
         rig.otherShard.frames.clear();
         rig.trace(1);
-        rig.command(new GcCommand.Sweep(1), 0);
+        rig.command(new GcCommand.Sweep(1));
         long fresh = rig.allocate();
         assertEquals(nextSlot, fresh);
-        rig.command(new GcCommand.BarrierOn(2, boundary, shards), 0);
+        rig.command(new GcCommand.BarrierOn(2, boundary, shards));
         rig.trace(2);
         sweep(2);
         assertFalse(rig.leader.contains(fresh));

@@ -160,7 +160,7 @@ final class ReplanCost implements Loop {
 
     private List<ShardGcStatus> command(GcCommand command) {
         List<ShardGcStatus> answers = new ArrayList<>();
-        for (Node node : nodes) node.leader.gcCommandHandler().command(command, 1, answers::add);
+        for (Node node : nodes) node.leader.gcCommandHandler().command(command, answers::add);
         while (answers.size() < SHARDS) turn();
         return answers;
     }

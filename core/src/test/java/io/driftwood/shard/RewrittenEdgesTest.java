@@ -45,7 +45,7 @@ class RewrittenEdgesTest {
             rig.results(image(new Writer().code(Op.SET_IMAGE).i64(holder), fields));
         }
         rig.collects = true;
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertEquals(Phase.SWEPT, rig.poll().phase());
         for (long target : targets) assertTrue(rig.follower.contains(target), seed);
     }

@@ -196,23 +196,23 @@ final class Rig implements AutoCloseable {
         program.frames.clear();
     }
 
-    ShardGcStatus command(GcCommand command, long verdictTerm) {
+    ShardGcStatus command(GcCommand command) {
         List<ShardGcStatus> answers = new ArrayList<>();
-        leader.gcCommandHandler().command(command, verdictTerm, answers::add);
+        leader.gcCommandHandler().command(command, answers::add);
         settle();
         return answers.getFirst();
     }
 
     void barrierOn(long cycle) {
-        command(new GcCommand.BarrierOn(cycle, OutageBoundary.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
+        command(new GcCommand.BarrierOn(cycle, OutageBoundary.NONE, new int[] {SHARD, OTHER_SHARD}));
     }
 
     void trace(long cycle) {
-        command(new GcCommand.Trace(cycle, ExpiredPrograms.NONE), 0);
+        command(new GcCommand.Trace(cycle, ExpiredPrograms.NONE));
     }
 
     ShardGcStatus poll() {
-        return command(new GcCommand.Poll(), 0);
+        return command(new GcCommand.Poll());
     }
 
     /** Answers for the other shard, and no third, until it is asked no more. Returns how many copies it saved. */

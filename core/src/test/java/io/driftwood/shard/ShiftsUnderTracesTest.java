@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** L7: both traces find all that a wide object had, however writes, commits and aborts shift it between their slices. */
 class ShiftsUnderTracesTest {
     private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(256, 200_000_000, 1L << 40, 1L << 30, 42, 2000, 1 << 20, 64, 24, 64));
+            1 << 30, new CollectorSettings(256, 200_000_000, 1L << 40, 1L << 30, 42, 2000, 1 << 20, 64, 24, 64, 1L << 30));
     private final List<Long> all = new ArrayList<>();
     private List<Long> fields = List.of();
     private long holder;
@@ -74,7 +74,7 @@ class ShiftsUnderTracesTest {
             marks.addAll(rig.acknowledgeMarks());
         }
         rig.collects = true;
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertEquals(Phase.SWEPT, rig.poll().phase());
         for (long ref : all) assertTrue(rig.follower.contains(ref) || marks.contains(ref), Refs.format(ref));
     }

@@ -52,7 +52,7 @@ class ShortTurnsTest {
     void soAreThoseThatHaveWaitedForTheOutageBoundaryToBeForgotten() {
         byte[] read = new Writer().code(Op.READ).i64(rig.allocate()).toArray();
         var boundary = new OutageBoundary(1, new int[0], new int[] {1});
-        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD, Rig.OTHER_SHARD}), 0);
+        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD, Rig.OTHER_SHARD}));
         rig.collects = false;
         rig.isLogStuck = true;
         for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.READ, List.of(read));

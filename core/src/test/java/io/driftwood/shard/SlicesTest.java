@@ -28,7 +28,7 @@ class SlicesTest {
 
     /** A slice takes one word of roots, one client root or one pin. */
     private final Rig rig =
-            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64));
+            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64, 1L << 30));
 
     @AfterEach
     void close() {
@@ -98,7 +98,7 @@ class SlicesTest {
         assertFalse(rig.poll().passive());
         finish();
         assertTrue(rig.poll().passive());
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         for (int word = 0; word < 4; word++) {
             rig.nowNs += 1_000_000;
             rig.settle();
@@ -127,7 +127,7 @@ class SlicesTest {
         finish();
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
         assertTrue(rig.poll().passive());
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertArrayEquals(objects, rig.follower.objects());
     }
 
@@ -149,7 +149,7 @@ class SlicesTest {
             }
             usual.collects = false;
             if (locally) usual.updateRoots(0, NOTHING);
-            else usual.command(new GcCommand.Sweep(1), usual.term);
+            else usual.command(new GcCommand.Sweep(1));
             for (int step = 0, before = 101; step < 200; step++) {
                 usual.nowNs += MINUTE_NS;
                 usual.leader.slice();
@@ -166,7 +166,7 @@ class SlicesTest {
     void aCheckpointShowsAPartialCycleAsItWasWhenItBegan() {
         long old = rig.allocate(Rig.REMOTE);
         long[] others = allocate(100);
-        rig.command(new GcCommand.BarrierOn(2, new OutageBoundary(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
+        rig.command(new GcCommand.BarrierOn(2, new OutageBoundary(1, new int[] {3}, new int[0]), new int[] {1, 2}));
         rig.setRef(old, 0, others[0]);
         long digest = rig.leader.digest();
         StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();

@@ -28,7 +28,7 @@ class SweepPaceTest {
             rig.barrierOn(1);
             rig.trace(1);
             allocate(rig, allocatedInMark);
-            rig.command(new GcCommand.Sweep(1), rig.term);
+            rig.command(new GcCommand.Sweep(1));
             allocate(rig, BORN_IN_SWEEP);
             int freed = GARBAGE + allocatedInMark + BORN_IN_SWEEP - rig.follower.objects().length;
             // A batch is whole words of slots, so it may overshoot by an eighth.
@@ -44,7 +44,7 @@ class SweepPaceTest {
             for (int i = 0; i < 300; i++) rig.results(request);
             rig.barrierOn(1);
             rig.trace(1);
-            rig.command(new GcCommand.Sweep(1), rig.term);
+            rig.command(new GcCommand.Sweep(1));
             for (int step = 0; step < 1000; step++) {
                 rig.nowNs += 10_000;
                 rig.settle();

@@ -109,7 +109,7 @@ class SweepUnderLocalTraceTest {
         rig.barrierOn(1);
         rig.trace(1);
         while (!rig.poll().passive()) turns(1);
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         while (rig.poll().phase() != Phase.SWEPT) turns(1);
         assertFalse(rig.leader.contains(oldPlan));
         assertTrue(rig.leader.contains(shipment), "the cycle keeps the shipment");

@@ -116,7 +116,7 @@ class TicketSharesTest {
         rig.updateRoots(0, new long[0]);
         rig.barrierOn(1);
         rig.trace(1);
-        rig.command(new GcCommand.Sweep(1), rig.term);
+        rig.command(new GcCommand.Sweep(1));
         assertEquals(Outcome.OK, as("other", cell(Refs.NULL)));
     }
 }

@@ -89,7 +89,7 @@ public final class BroadcastTree {
         for (Target target : targets) {
             IntStream.concat(IntStream.of(target.node()), IntStream.of(routes.members(target.shard())))
                     .distinct()
-                    .forEach(member -> members.add(new Target(target.shard(), member, target.verdictTerm())));
+                    .forEach(member -> members.add(new Target(target.shard(), member)));
         }
         askEach(command, members, reply -> answers.accept(reply.answer()));
     }
@@ -103,7 +103,7 @@ public final class BroadcastTree {
             }
             GcCommandHandler shard = ledShards.apply(target.shard());
             if (shard != null)
-                shard.command(command, target.verdictTerm(), answer -> deliver(new Reply(node, answer), replies));
+                shard.command(command, answer -> deliver(new Reply(node, answer), replies));
         }
         if (remote.isEmpty()) return;
         long id = register(replies);

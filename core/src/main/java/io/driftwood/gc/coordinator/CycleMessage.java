@@ -27,13 +27,13 @@ sealed interface CycleMessage extends MessageBody {
     }
 
     /** @param node the one thought to lead the shard */
-    record Target(int shard, int node, long verdictTerm) {
+    record Target(int shard, int node) {
         void write(Writer out) {
-            out.u16(shard).i32(node).i64(verdictTerm);
+            out.u16(shard).i32(node);
         }
 
         static Target read(Reader in) {
-            return new Target(in.u16(), in.i32(), in.i64());
+            return new Target(in.u16(), in.i32());
         }
     }
 

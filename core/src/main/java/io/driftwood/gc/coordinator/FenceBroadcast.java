@@ -52,7 +52,7 @@ final class FenceBroadcast {
         boolean isAwaited = !waiters.isEmpty() && waiters.element().expiredCount > fencedCount;
         if (open.length > 0 && (isAwaited || fence.count() - fencedCount >= MAX_UNFENCED_PROGRAMS)) {
             fencedCount = fence.count();
-            round = tracker.ask(new GcCommand.Open(fence), open, _ -> 0, _ -> {});
+            round = tracker.ask(new GcCommand.Open(fence), open, _ -> {});
         } else if (round != null) {
             round.repeatIfOlder(resendNs, loop.nanoTime());
         }

@@ -86,9 +86,9 @@ public final class GcCoordinator {
                 || IntStream.of(cycle.waitingForPrograms()).anyMatch(tracker::isProgramAbsent)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");
-        } else if (awaitsPrograms && hasAnyGivenUp(cycle)) {
-            cycle.abandon();
-            failed("a shard has left the cycle");
+        } else if (awaitsPrograms && cycle.hasAnyGivenUp(tracker.latest(cycle.shards))) {
+            // G7: such a shard acknowledges no more marks, so the programs' reports would never come.
+            cycle.giveUp();
         } else {
             cycle.tick();
         }
@@ -100,12 +100,6 @@ public final class GcCoordinator {
      */
     public void fence(Consumer<int[]> then) {
         fences.await(then);
-    }
-
-    /** G7: such a shard acknowledges no more marks, so the programs' reports would never come. */
-    private boolean hasAnyGivenUp(GcCycle current) {
-        return tracker.latest(current.shards).stream()
-                .anyMatch(answer -> answer.cycle() == current.number && answer.phase() == Phase.GAVE_UP);
     }
 
     private void rest() {
@@ -123,7 +117,7 @@ public final class GcCoordinator {
         isPreparing = true;
         directory.confirm(() -> {
             int[] opening = directory.openingShards();
-            PollRound round = tracker.ask(new GcCommand.Open(directory.programs()), opening, _ -> 0, _ -> {});
+            PollRound round = tracker.ask(new GcCommand.Open(directory.programs()), opening, _ -> {});
             round.repeatIfOlder(0, loop.nanoTime());
             loop.schedule(openingPatienceNs(), () -> commitOpening(opening, round));
         });
@@ -198,6 +192,13 @@ public final class GcCoordinator {
             }
 
             @Override
+            public void givenUp() {
+                // Q1: a boundary exists only once the cycle that opens it has ended everywhere.
+                if (boundary.id() == number) boundary = OutageBoundary.NONE;
+                retry("a shard has given it up");
+            }
+
+            @Override
             public void failed(String why) {
                 GcCoordinator.this.failed(why);
             }
@@ -216,9 +217,13 @@ public final class GcCoordinator {
     }
 
     private void failed(String why) {
+        boundary = OutageBoundary.NONE;
+        retry(why);
+    }
+
+    private void retry(String why) {
         LOG.debug("Cycle {} is abandoned: {}", latestCycle, why);
         cycle = null;
-        boundary = OutageBoundary.NONE;
         idleSinceNs = loop.nanoTime();
         nextCycleNs = idleSinceNs + pacer.retryNs(directory.openShards().length);
         pacer.hurry();

@@ -39,6 +39,9 @@ final class GcCycle {
         /** @param waitedNs how much of the cycle went in waiting for reports, and for a mark that stood still */
         void completed(Collection<ShardGcStatus> answers, long waitedNs);
 
+        /** G7: a shard has given the cycle up, which is no reason to doubt its outage boundary. */
+        void givenUp();
+
         void failed(String why);
     }
 
@@ -193,8 +196,8 @@ final class GcCycle {
                 if (answer.phase().isOver()) swept.put(answer.shard(), answer);
             if (swept.size() < shards.length) {
                 afterGap(this::askToSweep);
-            } else if (swept.values().stream().anyMatch(answer -> answer.phase() == Phase.GAVE_UP)) {
-                fail("a shard changed its leader before it had swept");
+            } else if (hasAnyGivenUp(swept.values())) {
+                giveUp();
             } else {
                 abandon();
                 listener.completed(swept.values(), waitedNs);
@@ -203,15 +206,16 @@ final class GcCycle {
     }
 
     private void ask(GcCommand command, int[] targets, Consumer<Map<Integer, ShardGcStatus>> done) {
-        round = tracker.ask(command, targets, termination::verdictTerm, answers -> {
+        round = tracker.ask(command, targets, answers -> {
             for (ShardGcStatus answer : answers.values()) {
-                // G7. During the sweep the others go on, since their marks are as good as before.
-                if (answer.cycle() != number || answer.phase() == Phase.GAVE_UP && stage != Stage.SWEEP) {
+                if (answer.cycle() != number) {
                     fail("shard " + answer.shard() + " has left the cycle");
                     return;
                 }
             }
-            done.accept(answers);
+            // G7. During the sweep the others go on, since their marks are as good as before.
+            if (stage != Stage.SWEEP && hasAnyGivenUp(answers.values())) giveUp();
+            else done.accept(answers);
         });
     }
 
@@ -259,6 +263,15 @@ final class GcCycle {
 
     int[] waitingForPrograms() {
         return unreported == null ? new int[0] : unreported.toArray();
+    }
+
+    boolean hasAnyGivenUp(Collection<ShardGcStatus> answers) {
+        return answers.stream().anyMatch(answer -> answer.cycle() == number && answer.phase() == Phase.GAVE_UP);
+    }
+
+    void giveUp() {
+        abandon();
+        listener.givenUp();
     }
 
     private void fail(String why) {

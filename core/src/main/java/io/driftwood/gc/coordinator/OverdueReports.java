@@ -35,7 +35,7 @@ final class OverdueReports {
     void tick(long nowNs) {
         if (unanswered != null) unanswered.repeatIfOlder(resendNs, nowNs);
         else if (nowNs - answeredNs > GAP_NS)
-            unanswered = tracker.ask(new GcCommand.Open(directory.programs()), shards, _ -> 0, _ -> answered());
+            unanswered = tracker.ask(new GcCommand.Open(directory.programs()), shards, _ -> answered());
     }
 
     private void answered() {

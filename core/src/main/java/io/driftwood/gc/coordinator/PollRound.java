@@ -42,11 +42,11 @@ final class PollRound {
         this.done = done;
     }
 
-    void start(int[] shards, IntToLongFunction verdictTerms, long nowNs) {
+    void start(int[] shards, long nowNs) {
         for (int shard : shards)
             waiting.put(
                     shard,
-                    new CycleMessage.Target(shard, tree.routes().leader(shard), verdictTerms.applyAsLong(shard)));
+                    new CycleMessage.Target(shard, tree.routes().leader(shard)));
         askedAtNs = nowNs;
         waiting.keySet().forEach(asked::accept);
         tree.ask(command, List.copyOf(waiting.values()), this::accept);

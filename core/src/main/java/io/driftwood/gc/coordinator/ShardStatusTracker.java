@@ -50,12 +50,11 @@ final class ShardStatusTracker {
     PollRound ask(
             GcCommand command,
             int[] shards,
-            IntToLongFunction verdictTerms,
             Consumer<Map<Integer, ShardGcStatus>> done) {
         long startedNs = loop.nanoTime();
         PollRound started = new PollRound(
                 tree, command, shard -> asked(shard, command), answer -> heard(answer, command, startedNs), done);
-        started.start(shards, verdictTerms, startedNs);
+        started.start(shards, startedNs);
         return started;
     }
 
@@ -84,7 +83,7 @@ final class ShardStatusTracker {
                 .distinct()
                 .toArray();
         probedAtNs = nowNs;
-        probe = targets.length == 0 ? null : ask(new GcCommand.Open(ExpiredPrograms.NONE), targets, _ -> 0, _ -> {});
+        probe = targets.length == 0 ? null : ask(new GcCommand.Open(ExpiredPrograms.NONE), targets, _ -> {});
     }
 
     /** Polls these shards if the last poll is older than the period. */
@@ -99,7 +98,7 @@ final class ShardStatusTracker {
                 round != null && round.waitingFor().length > 0 ? Math.max(periodNs, 2 * settings.resendNs()) : periodNs;
         if (shards.length > 0 && (round == null || nowNs - askedAtNs >= minAgeNs)) {
             askedAtNs = nowNs;
-            round = ask(new GcCommand.Poll(), shards, _ -> 0, _ -> {});
+            round = ask(new GcCommand.Poll(), shards, _ -> {});
         }
     }
 

@@ -52,12 +52,6 @@ final class TerminationDetector {
         return before != null && before.term() == now.term() && before.activityCount() == now.activityCount();
     }
 
-    /** G6: the term of the leader whose mark bits the result is about, or 0. */
-    long verdictTerm(int shard) {
-        ShardGcStatus status = lastWave.get(shard);
-        return status == null ? 0 : status.term();
-    }
-
     int[] activeShards() {
         return lastWave.values().stream()
                 .filter(status -> !status.passive())

@@ -67,7 +67,13 @@ final class MarkOutbox {
 
     private int batchesInFlight;
     private int unacknowledged;
+    private int unacknowledgedBatches;
     private long nextToken;
+
+    /** The batches before this token are being flushed, and so many of them are still unacknowledged. */
+    private long flushToken;
+
+    private int unflushedBatches;
     private long shortBatchesPaidToNs;
     private long nextResendCheckNs;
 
@@ -125,6 +131,17 @@ final class MarkOutbox {
         return unacknowledged >= MAX_REFS;
     }
 
+    /** Has all the marks so far sent, without waiting for their batches to fill. */
+    void flush() {
+        flushToken = nextToken;
+        unflushedBatches = unacknowledgedBatches;
+    }
+
+    /** Whether some mark from before the latest {@link #flush} is not acknowledged yet. */
+    boolean isFlushing() {
+        return unflushedBatches > 0;
+    }
+
     void add(long ref, int hops) {
         int shard = Refs.shard(ref);
         Destination to = shard < byShard.length ? byShard[shard] : null;
@@ -147,6 +164,7 @@ final class MarkOutbox {
 
     private MarkBatch addBatch(Destination to, int hops) {
         long token = nextToken++;
+        unacknowledgedBatches++;
         // One that follows a full batch will probably be full too.
         int bytes = to.unsent.isEmpty() ? SHORT_FRAME_BYTES : SHORT_FRAME_BYTES + BATCH_REFS * Long.BYTES;
         Writer frame = spareFrames.isEmpty() ? new Writer(bytes) : spareFrames.removeLast();
@@ -171,6 +189,8 @@ final class MarkOutbox {
             batches.remove();
             if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
             unacknowledged -= batch.refs;
+            unacknowledgedBatches--;
+            if (isFlushing() && token - flushToken < 0) unflushedBatches--;
             to.lastProgressNs = nowNs;
             to.doublings = 0;
             batchesInFlight--;
@@ -190,7 +210,7 @@ final class MarkOutbox {
         sendFullBatches(nowNs);
         if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
         shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
-        while (drained && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
+        while ((drained || isFlushing()) && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
             if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
             Destination to = waiting.remove();
             to.isWaiting = false;

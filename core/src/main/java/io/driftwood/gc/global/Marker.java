@@ -1,5 +1,6 @@
 package io.driftwood.gc.global;
 
+import java.util.Objects;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * as in Hudak and Keller's marking tree. There is no tree here: a mark is acknowledged once it is in the receiver's log,
  * not once all that it leads to is marked, and the coordinator detects the end.
  *
- * <p>G8. Whatever is marked here can be reached from the pins or the mark roots, committed or proposed, along local edges
- * that still exist: the barrier makes a mark root of the target of every edge or pin that goes. So a new
- * leader finds it all again, and a mark for an object that is marked already needs no place in the log.
+ * <p>G8. Whatever is marked here is a mark root, committed or proposed, or can be reached from the pins or the mark roots along
+ * local edges that still exist, of objects that are not finished (G10). That is because the barrier makes a mark root of the
+ * target of every edge or pin that goes. So a new leader finds it all again, and a mark for an object that is marked already
+ * needs no place in the log.
  */
 public final class Marker implements Tracer.Policy {
     private static final int MAX_HOPS = 255;
@@ -50,6 +52,12 @@ public final class Marker implements Tracer.Policy {
 
     /** Null unless this leader has marks for the current cycle. */
     private @Nullable MarkOutbox outbox;
+
+    /** Null at the same times. */
+    private @Nullable MarkRecorder recorder;
+
+    /** Whether the verdict has come. No more marks are sent then, since a shard that is sweeping would not answer. */
+    private boolean isConcluded;
 
     private long activityCount;
 
@@ -85,6 +93,8 @@ public final class Marker implements Tracer.Policy {
                 counters,
                 spareFrames,
                 context.loop().nanoTime());
+        recorder = new MarkRecorder(heap, state, tracer, outbox, log, context.settings(), context.loop().nanoTime());
+        isConcluded = false;
         filter.clear();
         tracer.setScansGarbage(!state.boundary().isNone());
         tracer.begin(state.isOpening() ? null : roots.walkPins());
@@ -102,12 +112,13 @@ public final class Marker implements Tracer.Policy {
 
     @Override
     public long black(int word) {
-        return state.allocatedBlack().word(word);
+        return state.allocatedBlack().word(word) | state.finished().word(word);
     }
 
     public void end() {
         endShortcuts();
         outbox = null;
+        recorder = null;
         drainer.end();
     }
 
@@ -129,13 +140,12 @@ public final class Marker implements Tracer.Policy {
         if (isTracing()) tracer.shade(slot);
     }
 
-    /** Whether the mark bits are of the current cycle. */
-    boolean hasMarks() {
-        return outbox != null;
-    }
-
-    long markedWord(int word) {
-        return tracer.marked().word(word);
+    /**
+     * G6: the coordinator has found the mark over, perhaps under an earlier leader. By G8 this one needs no other shard to find
+     * again all that the earlier one had marked.
+     */
+    public void conclude() {
+        if (isTracing()) isConcluded = true;
     }
 
     /**
@@ -159,6 +169,7 @@ public final class Marker implements Tracer.Policy {
 
     @Override
     public void remote(long[] refs, int count) {
+        if (isConcluded) return;
         filter.fetch(refs, count);
         for (int i = 0; i < count; i++) remote(refs[i]);
     }
@@ -170,12 +181,21 @@ public final class Marker implements Tracer.Policy {
 
     /** Does a slice of marking if there is any to do, and sends what is ready. Returns whether it did a slice. */
     public boolean slice(int budget, long nowNs, Alarm alarm) {
-        boolean drained = drainer.slice(nowNs, alarm);
+        MarkRecorder records = isTracing() ? recorder : null;
+        if (records != null && isConcluded) return finish(records, budget);
+        boolean logged = drainer.slice(nowNs, alarm) | (records != null && records.logProgress(nowNs, alarm));
         boolean marked = mark(budget, nowNs, alarm);
         if (!isTracing()) endShortcuts();
-        if (shortcuts == null) return marked || drained;
+        if (shortcuts == null) return marked || logged;
         if (marked) shortcuts.noteMarking();
-        return shortcuts.slice(budget, nowNs, alarm) || marked || drained;
+        return shortcuts.slice(budget, nowNs, alarm) || marked || logged;
+    }
+
+    private boolean finish(MarkRecorder records, int budget) {
+        // A new leader has only part of the marks that the verdict was about, until it has run out of grey objects.
+        if (records.hasResult() || !tracer.hasGrey()) return records.logResult();
+        tracer.scan(budget);
+        return true;
     }
 
     private boolean mark(int budget, long nowNs, Alarm alarm) {
@@ -185,6 +205,7 @@ public final class Marker implements Tracer.Policy {
         if (scans && tracer.hasGrey()) {
             tracer.scan(budget);
             countActivity();
+            Objects.requireNonNull(recorder).noteScanning();
         }
         for (long stop = Math.min(satbDue, satbQueued + budget); scans && satbQueued < stop; satbQueued++) {
             remote(state.remoteSatb().get(satbQueued));
@@ -194,6 +215,7 @@ public final class Marker implements Tracer.Policy {
     }
 
     public boolean hasWork() {
+        if (isConcluded) return isTracing() && tracer.hasGrey() && !Objects.requireNonNull(recorder).hasResult();
         return canScan() || (shortcuts != null && shortcuts.hasWork());
     }
 

@@ -13,7 +13,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Writer;
 
-/** G6: a leader puts what it left unmarked into the log, a batch at a time, and every member frees the same. */
+/** G6: once the mark is in the log, whoever leads puts the garbage there, a batch at a time, and every member frees the same. */
 public final class Sweeper {
     private static final int BATCHES_IN_FLIGHT = 16;
     private static final long NS_PER_OBJECT = 2000;
@@ -30,12 +30,11 @@ public final class Sweeper {
 
     private final Heap heap;
     private final CycleState state;
-    private final Marker marker;
     private final GcLog log;
     private final GcContext context;
     private final SweepBatcher batcher;
 
-    /** The cycle that this leader has been told to sweep. */
+    /** The cycle that this leader has begun to sweep. */
     private long cycle;
 
     private boolean isSweeping;
@@ -49,28 +48,25 @@ public final class Sweeper {
     private long proposedNs;
     private long allocatedThen;
 
-    public Sweeper(Heap heap, CycleState state, Marker marker, GcLog log, GcContext context) {
+    public Sweeper(Heap heap, CycleState state, GcLog log, GcContext context) {
         this.context = context;
         this.heap = heap;
         this.state = state;
-        this.marker = marker;
         this.log = log;
-        this.batcher = new SweepBatcher(heap, log, this::garbage, BATCHES_IN_FLIGHT);
+        this.batcher = new SweepBatcher(heap, log, state::garbage, BATCHES_IN_FLIGHT);
     }
 
     public void onBarrierOn() {
         allocatedAtStart = heap.allocated();
     }
 
-    public void begin(long nowNs) {
-        if (cycle == state.cycle()) return;
-        check(state.isOpening() || marker.hasMarks(), "G6: a leader sweeps only by mark bits of its own");
+    private void begin(long nowNs) {
         cycle = state.cycle();
         proposed = 0;
         proposedNs = nowNs;
         isSweeping = true;
         pace = leisurelyPace();
-        batcher.begin(state.isOpening() ? 0 : heap.words());
+        batcher.begin(heap.words());
     }
 
     /**
@@ -91,6 +87,7 @@ public final class Sweeper {
 
     /** Proposes the next batch, of about so many objects unless it is behind. Returns whether it did any work. */
     public boolean slice(int budget, long nowNs, Alarm alarm) {
+        if (state.phase() == Phase.SWEEPING && cycle != state.cycle()) begin(nowNs);
         if (!isSweeping || batcher.isAhead()) return false;
         // A new BARRIER_ON cancels an unfinished sweep: the mark bits are about to mean something else.
         if (cycle != state.cycle() || state.phase().isOver()) {
@@ -124,12 +121,6 @@ public final class Sweeper {
         proposed += batcher.largeBytes() / LARGE_BYTES_PER_OBJECT;
         batcher.propose();
         return true;
-    }
-
-    private long garbage(int word) {
-        return heap.live().word(word)
-                & ~marker.markedWord(word)
-                & ~state.allocatedInCycle().word(word);
     }
 
     public boolean proposeEnd(Phase outcome) {

@@ -86,13 +86,13 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         this.counters = counters;
         this.alarm = new Alarm(loop);
         this.marker = new Marker(heap, state, roots, log, context, counters);
-        this.sweeper = new Sweeper(heap, state, marker, log, context);
+        this.sweeper = new Sweeper(heap, state, log, context);
         this.local = new LocalCollector(heap, state, roots, log, context.settings(), clientRoots, loop.nanoTime());
         if (state.phase() == Phase.TRACING) marker.begin();
     }
 
     @Override
-    public void command(GcCommand command, long verdictTerm, Consumer<ShardGcStatus> reply) {
+    public void command(GcCommand command, Consumer<ShardGcStatus> reply) {
         boolean mustBeLogged = switch (command) {
             case GcCommand.Poll _ -> false;
             case GcCommand.Open _ -> true;
@@ -102,7 +102,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
             }
             case GcCommand.Trace trace -> isNextStep(trace);
             case GcCommand.Sweep sweep -> {
-                if (sweep.cycle() == state.cycle() && !state.phase().isOver()) sweep(verdictTerm);
+                if (sweep.cycle() == state.cycle() && !state.phase().isOver()) conclude();
                 yield false;
             }
         };
@@ -169,10 +169,10 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         return true;
     }
 
-    private void sweep(long verdictTerm) {
-        // G6. The verdict is about one leader's mark bits. A later leader may have rebuilt only part of them.
-        if (state.isOpening() || verdictTerm == log.term()) sweeper.begin(loop.nanoTime());
-        else sweeper.proposeEnd(Phase.GAVE_UP);
+    private void conclude() {
+        // Q1: a cycle that opens an outage boundary frees nothing.
+        if (state.isOpening()) sweeper.proposeEnd(Phase.SWEPT);
+        else marker.conclude();
     }
 
     private ShardGcStatus status() {

@@ -1,5 +1,6 @@
 package io.driftwood.gc.shard;
 
+import io.driftwood.heap.Bitmap;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -146,6 +147,11 @@ public final class ShardCollector {
         switch (GcLogRecord.read(record)) {
             case COMMAND -> obey(GcCommand.read(record));
             case MARK_ROOTS -> addMarkRoots(record);
+            case MARKED -> addWords(record, state.markRoots());
+            case FINISHED -> addWords(record, state.finished());
+            case MARK_COMPLETE -> {
+                if (record.i64() == state.cycle() && state.phase() == Phase.TRACING) state.beginSweeping();
+            }
             case SWEEP -> sweep(record);
             case END -> {
                 if (record.i64() == state.cycle() && !state.phase().isOver()) end(Phase.read(record));
@@ -202,6 +208,12 @@ public final class ShardCollector {
         }
     }
 
+    /** The leader's tracer is not told. These are its own bits, or were applied before it began. */
+    private void addWords(Reader record, Bitmap bits) {
+        if (record.i64() != state.cycle() || state.phase() != Phase.TRACING) return;
+        for (int word = record.i32(); record.hasMore(); word++) bits.setAll(word, record.i64());
+    }
+
     private void satbTrimmed(Reader record) {
         if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
         state.trimRemoteSatb(record.i64());
@@ -209,8 +221,7 @@ public final class ShardCollector {
     }
 
     private void sweep(Reader record) {
-        if (record.i64() != state.cycle() || state.phase().isOver()) return;
-        state.beginSweeping();
+        if (record.i64() != state.cycle() || state.phase() != Phase.SWEEPING) return;
         int first = record.i32();
         for (int word = first; record.hasMore(); word++) {
             long garbage = garbage(word, record.i64());
@@ -220,7 +231,7 @@ public final class ShardCollector {
     }
 
     private long garbage(int word, long unmarked) {
-        return unmarked & heap.live().word(word) & ~state.allocatedInCycle().word(word);
+        return unmarked & state.garbage(word);
     }
 
     private void freeLocally(Reader record) {

@@ -31,7 +31,6 @@ class TerminationDetectorTest {
         assertEquals(PASSIVE, wave(1, 5, true));
         assertEquals(PASSIVE, wave(2, 5, true));
         assertEquals(TERMINATED, wave(2, 5, true));
-        assertEquals(2, detector.verdictTerm(2));
     }
 
     /** Shard 1 never does anything. */

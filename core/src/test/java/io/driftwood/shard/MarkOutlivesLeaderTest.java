@@ -1,0 +1,123 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** G6 and G10: the leader changes after every possible slice of a mark, and of a sweep. */
+class MarkOutlivesLeaderTest {
+    private static final long PROGRESS_NS = 1_000_000;
+    private static final int WIDTH = 300;
+
+    /** A wide object, and under each of its fields a chain of two that ends on another shard, with garbage in between. */
+    private static final class Scene implements AutoCloseable {
+        final Rig rig = new Rig(
+                1 << 30, new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 20, 4, 24, 64, PROGRESS_NS));
+        final Set<Long> live = new HashSet<>();
+        final Set<Long> remote = new HashSet<>();
+        final Set<Long> acknowledged = new HashSet<>();
+
+        Scene() {
+            long[] fields = new long[WIDTH];
+            for (int i = 0; i < WIDTH; i++) {
+                long far = Refs.of(Rig.OTHER_SHARD, i, 1);
+                remote.add(far);
+                fields[i] = keep(rig.allocate(keep(rig.allocate(far))));
+                if (i % 10 == 0) rig.allocate();
+            }
+            rig.setRoot(keep(rig.allocate(fields)));
+            rig.barrierOn(1);
+            rig.collects = false;
+            rig.trace(1);
+        }
+
+        private long keep(long ref) {
+            live.add(ref);
+            return ref;
+        }
+
+        void slice() {
+            rig.nowNs += PROGRESS_NS;
+            rig.leader.slice();
+            rig.settle();
+        }
+
+        void finishMark() {
+            rig.collects = true;
+            for (rig.settle(); !rig.poll().passive(); slice()) acknowledged.addAll(rig.acknowledgeMarks());
+            assertEquals(remote, acknowledged);
+        }
+
+        void finishSweep() {
+            rig.command(new GcCommand.Sweep(1));
+            while (!rig.poll().phase().isOver()) slice();
+            assertEquals(Phase.SWEPT, rig.poll().phase());
+            assertEquals(live, Arrays.stream(rig.follower.objects()).boxed().collect(Collectors.toSet()));
+        }
+
+        /** Whatever the old leader had sent is lost. */
+        void failOver() {
+            rig.otherShard.frames.clear();
+            rig.failOver();
+        }
+
+        @Override
+        public void close() {
+            rig.close();
+        }
+    }
+
+    @Test
+    void aNewLeaderMissesNothingWhereverTheLastOneStopped() {
+        for (int slices = 0, passive = 0; passive < 12; slices++) {
+            try (Scene scene = new Scene()) {
+                for (int i = 1; i <= slices; i++) {
+                    scene.slice();
+                    if (i % 60 == 0) scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
+                }
+                if (scene.rig.poll().passive()) passive++;
+                scene.failOver();
+                scene.finishMark();
+                scene.finishSweep();
+            }
+        }
+    }
+
+    @Test
+    void itScansNothingThatTheLastOneHadFinished() {
+        try (Scene scene = new Scene()) {
+            scene.finishMark();
+            scene.slice();
+            scene.failOver();
+            scene.rig.settle();
+            assertTrue(scene.rig.poll().passive());
+            assertEquals(List.of(), scene.rig.acknowledgeMarks());
+        }
+    }
+
+    @Test
+    void itEndsTheCycleAloneOnceTheVerdictHasBeenGiven() {
+        boolean isOver = false;
+        for (int slices = 0; !isOver; slices++) {
+            try (Scene scene = new Scene()) {
+                scene.finishMark();
+                scene.rig.collects = false;
+                scene.rig.command(new GcCommand.Sweep(1));
+                for (int i = 0; i < slices; i++) scene.slice();
+                isOver = scene.rig.poll().phase().isOver();
+                scene.failOver();
+                scene.finishSweep();
+            }
+        }
+    }
+}
