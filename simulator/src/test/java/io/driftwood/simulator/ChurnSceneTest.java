@@ -47,8 +47,8 @@ class ChurnSceneTest {
     private static final int MAX_SECONDS_BETWEEN_FULL_CYCLES = 268;
 
     private final World world = new World(null);
-    private final SeededRandom random = new SeededRandom(Long.getLong("seed", 1));
-    private final Tuning tuning = Tuning.PRODUCTION.withSlowMarks(4 * MS).withShardCap(SHARD_BYTES);
+    private final SeededRandom random = new SeededRandom(1);
+    private final Tuning tuning = Tuning.PRODUCTION.withSync(MS / 2).withSlowMarks(4 * MS).withShardCap(SHARD_BYTES);
     private final ShadowShards shadows = new ShadowShards(world, tuning.collector());
     private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
     private final Cluster cluster = new Cluster(world, net, random.split(), tuning, shadows, NODES);
@@ -85,7 +85,6 @@ class ChurnSceneTest {
             if (restartsNodes && second % 5 == 0) restart(nextToRestart(second));
             if (killsPrograms && second % 20 == 0) startAndKillAProgram();
             world.runFor(SECOND);
-            if (second % 20 == 0) System.out.println("## " + restartsNodes + killsPrograms + second + " " + 100 * fullestBytes() / SHARD_BYTES + "% " + cluster.fullCycles() + " " + cluster.leaderOf(0) + " " + (cluster.cycle() == null ? "" : cluster.cycle().cycle() + cluster.cycle().phase() + cluster.cycle().phaseMs() + " " + cluster.cycle().lastCycleMs())); // DEBUG
             if (cluster.fullCycles() > cycles) {
                 cycles = cluster.fullCycles();
                 cycleAt = second;
@@ -105,10 +104,11 @@ class ChurnSceneTest {
         world.allowEvents(Long.MAX_VALUE);
         // To check each free would take too long. A wrong one leaves a dangling reference, which is found after its cycle.
         shadows.watch(ShardObserver.NONE);
+        shadows.compareSeldom();
         assertTrue(world.runUntil(() -> cluster.openShards().length == NODES && cluster.isAtRest(), 60 * SECOND));
         SteadyPlans plans = new SteadyPlans(workload, ORDERS_PER_SHARD);
         assertTrue(world.runUntil(plans::isLoaded, 300 * SECOND), () -> plans.refusals() + " " + world.violation());
-        System.out.println("## loaded " + fullestBytes()); // DEBUG
+        assertTrue(SHARD_BYTES < 1.68 * fullestBytes(), "the scene has no more room than it says");
         return plans;
     }
 

@@ -81,7 +81,7 @@ public final class Coordinator {
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
         leases = new LeaseManager(
                 state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
-        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
+        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings);
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
@@ -109,7 +109,7 @@ public final class Coordinator {
             begin();
         } else {
             leases.expireSilent();
-            if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), cycle());
+            if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), gc());
             if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());
             founding.tick();
             editor.tick();

@@ -23,6 +23,8 @@ final class HeapForecast {
 
     private static final class SizeHistory {
         final long[] bytes = new long[SAMPLES];
+        final long[] allocated = new long[SAMPLES];
+        long objects;
         long firstBytes;
         long limitBytes;
         int leader;
@@ -61,6 +63,7 @@ final class HeapForecast {
         sampledAtNs[slot(0)] = nowNs;
         for (SizeHistory shard : shards.values()) {
             shard.bytes[slot(0)] = shard.bytes[slot(1)];
+            shard.allocated[slot(0)] = shard.allocated[slot(1)];
             shard.isRefusing = false;
         }
     }
@@ -70,10 +73,13 @@ final class HeapForecast {
         if (shard == null) {
             shard = new SizeHistory();
             Arrays.fill(shard.bytes, stats.bytes());
+            Arrays.fill(shard.allocated, stats.allocated());
             shard.firstBytes = stats.bytes();
             shards.put(id, shard);
         }
         shard.bytes[slot(0)] = stats.bytes();
+        shard.allocated[slot(0)] = stats.allocated();
+        shard.objects = stats.objects();
         // Each member has a count of its own.
         shard.isRefusing = leader == shard.leader && stats.refusedAllocations() > shard.refusals;
         if (shard.isRefusing) shard.refusedAtNs = sampledAtNs[slot(0)];
@@ -107,19 +113,29 @@ final class HeapForecast {
      * so room elsewhere does not save its allocations.
      *
      * @param leadNs the time from an expiry until old garbage is gone
-     * @param expectAnother also keep room to sit out the minimum lease of the next program to fall silent
+     * @param waits also keep room to sit out so many minimum leases
      */
-    int shardOutOfRoom(long leadNs, boolean expectAnother) {
+    int shardOutOfRoom(long leadNs, int waits) {
         int age = ageOf(leadNs);
         double stretch = Math.max(1, (double) leadNs / Math.max(1, elapsedNs(age)));
         for (var entry : shards.entrySet()) {
             SizeHistory shard = entry.getValue();
-            double needed = growth(shard, age) * stretch + (expectAnother ? shard.steepestGrowth : 0);
+            double needed = growth(shard, age) * stretch + (double) waits * shard.steepestGrowth;
             // Size alone says too little. A nearly full shard may be idle, and an emptier one refuse large objects.
             boolean isFilling = needed > 0 && shard.bytes[slot(0)] + needed >= USABLE * shard.limitBytes;
             if (isFilling || shard.isRefusing) return entry.getKey();
         }
         return 0;
+    }
+
+    /** Whether every shard has room for all that it will allocate in so long, even if nothing is freed meanwhile. */
+    boolean hasRoomWithoutCycles(long spanNs) {
+        int age = ageOf(spanNs);
+        double stretch = (double) spanNs / Math.max(1, elapsedNs(age));
+        return shards.values().stream().allMatch(shard -> {
+            double objects = stretch * (shard.allocated[slot(0)] - shard.allocated[slot(age)]);
+            return shard.bytes[slot(0)] * (1 + objects / Math.max(1, shard.objects)) < shard.limitBytes;
+        });
     }
 
     boolean hasRefusedWithin(int id, long spanNs) {

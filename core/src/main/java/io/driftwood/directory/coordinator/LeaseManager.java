@@ -280,6 +280,12 @@ final class LeaseManager {
         return found;
     }
 
+    /** Whether the program will be past its minimum if it stays silent for so much longer. */
+    boolean mayExpireWithin(int id, long ms) {
+        ProgramTable.ProgramEntry program = state.programs.live(id);
+        return program == null || lease(id).ending || program.lease().mayEndAfter(lapseMs(id) + ms);
+    }
+
     void expireEarly(int id, Runnable done) {
         ProgramTable.ProgramEntry program = Objects.requireNonNull(state.programs.live(id));
         Invariants.check(program.lease().mayEndAfter(lapseMs(id)), "no program expires within its minimum lease");

@@ -47,6 +47,10 @@ public final class GcCoordinator {
     /** Shards are being opened, or a cycle's number committed. */
     private boolean isPreparing;
 
+    /** Q5: until the next full cycle has ended, no program counts as absent. */
+    private boolean waitsForSilentPrograms;
+
+    private long lastWaitNs;
     private boolean isStopped;
 
     public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
@@ -83,7 +87,7 @@ public final class GcCoordinator {
         boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
         tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
         if (IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent)
-                || IntStream.of(cycle.waitingForPrograms()).anyMatch(tracker::isProgramAbsent)) {
+                || IntStream.of(cycle.waitingForPrograms()).anyMatch(this::isProgramAbsent)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");
         } else if (awaitsPrograms && cycle.hasAnyGivenUp(tracker.latest(cycle.shards))) {
@@ -100,6 +104,35 @@ public final class GcCoordinator {
      */
     public void fence(Consumer<int[]> then) {
         fences.await(then);
+    }
+
+    private boolean isProgramAbsent(int program) {
+        return !waitsForSilentPrograms && tracker.isProgramSilent(program);
+    }
+
+    /** Those that cycles go on without, unless they {@link #waitForSilentPrograms}. */
+    public IntStream silentPrograms() {
+        return IntStream.of(directory.programs().live()).filter(tracker::isProgramSilent);
+    }
+
+    public boolean isAnyShardAbsent() {
+        return IntStream.of(directory.openShards()).anyMatch(tracker::isShardAbsent);
+    }
+
+    /** Q5: whether the next cycle is to be a full one, that waits until each of its programs has reported or expired. */
+    public void waitForSilentPrograms(boolean waits) {
+        if (waits && !waitsForSilentPrograms) pacer.hurry();
+        waitsForSilentPrograms = waits;
+    }
+
+    /** It stops waiting by itself, once a full cycle has ended. */
+    public boolean waitsForSilentPrograms() {
+        return waitsForSilentPrograms;
+    }
+
+    /** How much of the last cycle went in such a wait. */
+    public long lastWaitNs() {
+        return lastWaitNs;
     }
 
     private void rest() {
@@ -149,7 +182,7 @@ public final class GcCoordinator {
                 .filter(tracker::isShardAbsent)
                 .toArray();
         int[] absentPrograms =
-                IntStream.of(programs.live()).filter(tracker::isProgramAbsent).toArray();
+                IntStream.of(programs.live()).filter(this::isProgramAbsent).toArray();
         // Q4: the outage boundary lasts only while the same parties are absent. One that has expired no longer counts.
         int[] wereAbsent = IntStream.of(boundary.absentPrograms())
                 .filter(program -> !programs.excludes(program))
@@ -209,6 +242,8 @@ public final class GcCoordinator {
     private void completed(Collection<ShardGcStatus> answers, long waitedNs) {
         idleSinceNs = loop.nanoTime();
         pacer.ended(answers, waitedNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
+        lastWaitNs = waitsForSilentPrograms ? cycle.reportsNs : 0;
+        if (boundary.isNone()) waitsForSilentPrograms = false;
         cycle = null;
         if (boundary.id() != latestCycle) {
             directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);

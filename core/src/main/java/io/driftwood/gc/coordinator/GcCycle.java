@@ -57,6 +57,10 @@ final class GcCycle {
 
     Stage stage = Stage.BARRIER_ON;
     long stageSinceNs;
+
+    /** How long it waited at ROOTS. */
+    long reportsNs;
+
     private long waitedNs;
     private long lastWaveNs;
     private boolean isOver;
@@ -148,7 +152,8 @@ final class GcCycle {
             fail("a program has gone that may have had contact with an absent party");
             return;
         }
-        waitedNs += loop.nanoTime() - stageSinceNs;
+        reportsNs = loop.nanoTime() - stageSinceNs;
+        waitedNs += reportsNs;
         enter(Stage.TRACE);
         ask(new GcCommand.Trace(number, fence), shards, _ -> traced());
     }

@@ -117,7 +117,7 @@ final class ShardStatusTracker {
         return sinceNs != null && isTooLong(loop.nanoTime() - sinceNs);
     }
 
-    boolean isProgramAbsent(int program) {
+    boolean isProgramSilent(int program) {
         return isTooLong(directory.silenceNs(program));
     }
 

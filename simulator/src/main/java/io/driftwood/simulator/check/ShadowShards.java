@@ -127,6 +127,11 @@ public final class ShadowShards implements AutoCloseable {
         digestEvery = 1;
     }
 
+    /** For a long run on a heap of some size, since each comparison reads the whole of a shard. */
+    public void compareSeldom() {
+        digestEvery = 4096;
+    }
+
     /** What a node's shards must tell. It can find them, except while they are being loaded. */
     public ShardObserver witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
         Int2IntHashMap applied = new Int2IntHashMap(0);

@@ -1,0 +1,142 @@
+package io.driftwood.gc.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.platform.SteppedLoop;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Cycles over one shard, beside programs that are all silent. The test plays the directory and the shard. */
+class GcCoordinatorTest implements DirectoryView {
+    private static final long SECOND = 1_000_000_000;
+
+    private final SteppedLoop loop = new SteppedLoop(1);
+    private final List<Long> completedInFull = new ArrayList<>();
+    private final List<Long> boundaries = new ArrayList<>();
+    private final GcCoordinator coordinator;
+    private ExpiredPrograms programs = new ExpiredPrograms(1, new int[] {1});
+    private long cycle;
+    private Phase phase = Phase.SWEPT;
+    private long cycleToGiveUp;
+
+    GcCoordinatorTest() {
+        int[] nodes = {1};
+        Routes routes = new Routes(_ -> {
+            throw new AssertionError("there is no other node");
+        });
+        var shard = new ClusterMap.ShardEntry(1, nodes, true, 1 << 30);
+        routes.update(new ClusterMap(1, 1, List.of(), nodes, List.of(shard), 1));
+        var tree = new BroadcastTree(1, loop, routes, CollectorSettings.DEFAULT, _ -> this::obey);
+        coordinator = new GcCoordinator(this, tree, loop, CollectorSettings.DEFAULT);
+    }
+
+    @Test
+    void aPartialCycleThatIsGivenUpKeepsItsBoundary() {
+        cycleToGiveUp = 3;
+        run(30);
+        assertEquals(List.of(0L, 2L, 2L, 2L), boundaries.subList(0, 4));
+    }
+
+    @Test
+    void oneThatWasOpeningItDoesNot() {
+        cycleToGiveUp = 2;
+        run(30);
+        assertEquals(List.of(0L, 2L, 3L, 3L), boundaries.subList(0, 4));
+    }
+
+    @Test
+    void aCycleThatWaitsForSilentProgramsDoesNotWaitForThoseThatJoinLater() {
+        run(10);
+        coordinator.waitForSilentPrograms(true);
+        run(10);
+        long waiting = cycle;
+        assertEquals("ROOTS", coordinator.status().phase());
+        programs = new ExpiredPrograms(2, new int[] {2});
+        run(10);
+        assertEquals(List.of(waiting), completedInFull);
+        assertFalse(coordinator.waitsForSilentPrograms());
+        assertEquals(waiting + 1, boundaries.getLast());
+    }
+
+    private void run(int seconds) {
+        loop.run(seconds * SECOND, () -> {});
+    }
+
+    private void obey(GcCommand command, Consumer<ShardGcStatus> reply) {
+        if (command instanceof GcCommand.BarrierOn start) boundaries.add(start.boundary().id());
+        phase = switch (command) {
+            case GcCommand.BarrierOn _ -> Phase.BARRIER_ON;
+            case GcCommand.Trace _ -> cycle == cycleToGiveUp ? Phase.GAVE_UP : Phase.TRACING;
+            case GcCommand.Sweep _ -> Phase.SWEPT;
+            case GcCommand.Poll _, GcCommand.Open _ -> phase;
+        };
+        long boundary = boundaries.isEmpty() ? 0 : boundaries.getLast();
+        var status = new ShardGcStatus(1, 1, cycle, phase, 0, true, boundary, 0, 0, 0, 1 << 30, 0);
+        loop.schedule(0, () -> reply.accept(status));
+    }
+
+    @Override
+    public int[] openShards() {
+        return new int[] {1};
+    }
+
+    @Override
+    public int[] openingShards() {
+        return new int[0];
+    }
+
+    @Override
+    public void skipPrograms(int highestSeen) {}
+
+    @Override
+    public ExpiredPrograms programs() {
+        return programs;
+    }
+
+    @Override
+    public void confirm(Runnable task) {
+        loop.schedule(0, task);
+    }
+
+    @Override
+    public void open(int[] shards, Runnable done) {}
+
+    @Override
+    public void beginCycle(long highestSeen, OutageBoundary boundary, LongConsumer begun) {
+        loop.schedule(0, () -> begun.accept(++cycle));
+    }
+
+    @Override
+    public boolean departuresKeptBoundary() {
+        return true;
+    }
+
+    @Override
+    public void forgetDepartures() {}
+
+    @Override
+    public void completeCycle(long number, boolean full, long tookMs) {
+        if (full) completedInFull.add(number);
+    }
+
+    @Override
+    public void sendToProgram(int program, Writer frame) {}
+
+    @Override
+    public long silenceNs(int program) {
+        return Long.MAX_VALUE;
+    }
+}
