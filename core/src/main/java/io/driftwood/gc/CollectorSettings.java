@@ -25,7 +25,8 @@ public record CollectorSettings(
         int maxRemoteSatb,
         int filterSize,
         int directShards,
-        int deepHops, long progressNs) {
+        int deepHops,
+        long progressNs) {
     /** Cycles and sweeps are paced for a mark, or a cycle, that takes this many times as long as the last. */
     public static final double MARGIN = 1.25;
 

@@ -223,7 +223,8 @@ public final class CycleState {
     }
 
     public long residentBytes() {
-        return markRoots.sizeBytes() + finished.sizeBytes()
+        return markRoots.sizeBytes()
+                + finished.sizeBytes()
                 + allocatedInCycle.sizeBytes()
                 + allocatedBlack.sizeBytes()
                 + postOutage.sizeBytes()

@@ -1,6 +1,5 @@
 package io.driftwood.gc;
 
-import java.util.function.IntToLongFunction;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.ScanBatch;
@@ -10,6 +9,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,8 +30,8 @@ class CollectionInATurnTest {
 
     private final MemoryBudget memory = new MemoryBudget();
     /** A slice takes one word of roots, or exports one program's. */
-    private final Rig rig =
-            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64, 1L << 30), memory);
+    private final Rig rig = new Rig(
+            1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64, 1L << 30), memory);
 
     @AfterEach
     void close() {

@@ -136,8 +136,8 @@ class CommitRacesTest {
     /** The mark has seen the object as the prepare left it, and has yet to come to the before-image. */
     @Test
     void g1WhatAnAbortPutsBackIsMarked() {
-        try (Rig slow =
-                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64, 1L << 30))) {
+        try (Rig slow = new Rig(
+                1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64, 1L << 30))) {
             for (int slices = 0; slices < 12; slices++) {
                 long object = slow.allocate(Rig.REMOTE);
                 slow.setRoot(object);

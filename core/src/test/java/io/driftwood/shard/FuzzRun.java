@@ -234,8 +234,7 @@ final class FuzzRun implements ShardObserver {
         ShardGcStatus answer = rig.poll();
         if (answer.phase().isOver()) rig.barrierOn(++cycle);
         else if (answer.phase() == Phase.BARRIER_ON) rig.trace(cycle);
-        else if (answer.passive() || answer.phase() == Phase.SWEEPING)
-            rig.command(new GcCommand.Sweep(cycle));
+        else if (answer.passive() || answer.phase() == Phase.SWEEPING) rig.command(new GcCommand.Sweep(cycle));
     }
 
     private void collectLocally() {

@@ -1,11 +1,11 @@
 package io.driftwood.shard;
 
-import io.driftwood.gc.Phase;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
 import io.driftwood.wire.OutageBoundary;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,8 @@ class LocalRestTest {
 
     private final Rig rig = new Rig(
             1 << 30,
-            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1000, 42, 2_000, MAX_REMOTE_SATB, 1 << 12, 24, 64, 1L << 30));
+            new CollectorSettings(
+                    8192, 200_000_000, 2_000_000_000L, 1000, 42, 2_000, MAX_REMOTE_SATB, 1 << 12, 24, 64, 1L << 30));
     private final long[] chain = new long[OBJECTS];
     private final long restingSinceNs;
     private long cycle;

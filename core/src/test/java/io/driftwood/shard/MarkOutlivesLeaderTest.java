@@ -22,7 +22,8 @@ class MarkOutlivesLeaderTest {
     /** A wide object, and under each of its fields a chain of two that ends on another shard, with garbage in between. */
     private static final class Scene implements AutoCloseable {
         final Rig rig = new Rig(
-                1 << 30, new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 20, 4, 24, 64, PROGRESS_NS));
+                1 << 30,
+                new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 20, 4, 24, 64, PROGRESS_NS));
         final Set<Long> live = new HashSet<>();
         final Set<Long> remote = new HashSet<>();
         final Set<Long> acknowledged = new HashSet<>();

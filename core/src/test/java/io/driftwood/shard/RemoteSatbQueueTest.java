@@ -17,7 +17,8 @@ class RemoteSatbQueueTest {
     private static final int MAX_QUEUED = 64;
 
     private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_QUEUED, 64, 24, 64, 1L << 30));
+            1 << 30,
+            new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_QUEUED, 64, 24, 64, 1L << 30));
     private final long holder = rig.allocate(remote(0));
     private final Set<Long> cut = new HashSet<>();
     private final Set<Long> acknowledged = new HashSet<>();

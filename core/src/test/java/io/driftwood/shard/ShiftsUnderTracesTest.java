@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** L7: both traces find all that a wide object had, however writes, commits and aborts shift it between their slices. */
 class ShiftsUnderTracesTest {
     private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(256, 200_000_000, 1L << 40, 1L << 30, 42, 2000, 1 << 20, 64, 24, 64, 1L << 30));
+            1 << 30,
+            new CollectorSettings(256, 200_000_000, 1L << 40, 1L << 30, 42, 2000, 1 << 20, 64, 24, 64, 1L << 30));
     private final List<Long> all = new ArrayList<>();
     private List<Long> fields = List.of();
     private long holder;

@@ -25,7 +25,8 @@ class TransactionRacesTest {
 
     private final Rig rig = new Rig(
             1 << 30,
-            new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_REMOTE_SATB, 64, 24, 64, 1L << 30));
+            new CollectorSettings(
+                    8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_REMOTE_SATB, 64, 24, 64, 1L << 30));
 
     @AfterEach
     void close() {

@@ -1,14 +1,12 @@
 package io.driftwood.simulator;
 
-import io.driftwood.wire.Refs;
-import java.util.ArrayList;
-import java.util.List;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.check.Oracle;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -21,9 +19,11 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
-import io.driftwood.shard.ShardObserver;
 import io.driftwood.testing.Slow;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -48,7 +48,8 @@ class ChurnSceneTest {
 
     private final World world = new World(null);
     private final SeededRandom random = new SeededRandom(1);
-    private final Tuning tuning = Tuning.PRODUCTION.withSync(MS / 2).withSlowMarks(4 * MS).withShardCap(SHARD_BYTES);
+    private final Tuning tuning =
+            Tuning.PRODUCTION.withSync(MS / 2).withSlowMarks(4 * MS).withShardCap(SHARD_BYTES);
     private final ShadowShards shadows = new ShadowShards(world, tuning.collector());
     private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
     private final Cluster cluster = new Cluster(world, net, random.split(), tuning, shadows, NODES);
@@ -94,7 +95,8 @@ class ChurnSceneTest {
             assertEquals(0, plans.refusals().size(), "at " + second + " s: " + plans.refusals());
             assertTrue(second - cycleAt < MAX_SECONDS_BETWEEN_FULL_CYCLES, "no full cycle since " + cycleAt + " s");
             killedAtNs.values().removeIf(atNs -> world.nowNs() - atNs >= 30 * SECOND);
-            assertTrue(killedAtNs.keySet().stream().noneMatch(cluster::hasExpired), "a silent program is safe for 30 s");
+            assertTrue(
+                    killedAtNs.keySet().stream().noneMatch(cluster::hasExpired), "a silent program is safe for 30 s");
         }
         double offered = (double) NODES * ORDERS_PER_SHARD * seconds * SECOND / PLAN_LIFE_NS;
         assertEquals(offered, (double) plans.replans(), offered / 20);
@@ -102,7 +104,8 @@ class ChurnSceneTest {
 
     private SteadyPlans load() {
         world.allowEvents(Long.MAX_VALUE);
-        // To check each free would take too long. A wrong one leaves a dangling reference, which is found after its cycle.
+        // To check each free would take too long. A wrong one leaves a dangling reference, which is found after its
+        // cycle.
         shadows.watch(ShardObserver.NONE);
         shadows.compareSeldom();
         assertTrue(world.runUntil(() -> cluster.openShards().length == NODES && cluster.isAtRest(), 60 * SECOND));
@@ -114,7 +117,8 @@ class ChurnSceneTest {
 
     private long fullestBytes() {
         return Arrays.stream(cluster.openShards())
-                .mapToLong(shard -> Objects.requireNonNull(shadows.shard(shard)).stats().bytes())
+                .mapToLong(shard ->
+                        Objects.requireNonNull(shadows.shard(shard)).stats().bytes())
                 .max()
                 .orElseThrow();
     }

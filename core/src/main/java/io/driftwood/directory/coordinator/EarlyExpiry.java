@@ -1,13 +1,12 @@
 package io.driftwood.directory.coordinator;
 
-import io.driftwood.gc.coordinator.GcCoordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
+import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.OutageBoundary;
 import java.util.Arrays;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -58,7 +57,9 @@ final class EarlyExpiry {
         long minLeaseNs = MILLISECONDS.toNanos(settings.lease().minMs());
         long cycleNs = Math.max(
                 MILLISECONDS.toNanos(state.cycles().lastMs()) - gc.lastWaitNs(),
-                cycle.phase().equals("IDLE") || gc.waitsForSilentPrograms() ? 0 : MILLISECONDS.toNanos(cycle.phaseMs()));
+                cycle.phase().equals("IDLE") || gc.waitsForSilentPrograms()
+                        ? 0
+                        : MILLISECONDS.toNanos(cycle.phaseMs()));
         // The sizes are as old as the heartbeats that brought them.
         long leadNs = CYCLES_TO_RELIEF * cycleNs + settings.silenceNs(nodes);
         // The samples must reach back over both spans.
@@ -89,7 +90,10 @@ final class EarlyExpiry {
             int shard = silent == 0 ? 0 : forecast.shardOutOfRoom(leadNs + gapNs, waits);
             if (shard == 0) hadRoomAtNs = nowNs;
             if (shard == 0 || (safe.length > 0 && !(silent > 1 && mayWait(nowNs, minLeaseNs)))) return;
-            LOG.warn("Shard {} has no room to keep old garbage for {} silent programs, whose leases will end early", shard, silent);
+            LOG.warn(
+                    "Shard {} has no room to keep old garbage for {} silent programs, whose leases will end early",
+                    shard,
+                    silent);
             gc.waitForSilentPrograms(safe.length > 0);
         }
         for (int program : overdue) leases.expireEarly(program, gc::hurry);

@@ -102,8 +102,7 @@ public final class BroadcastTree {
                 continue;
             }
             GcCommandHandler shard = ledShards.apply(target.shard());
-            if (shard != null)
-                shard.command(command, answer -> deliver(new Reply(node, answer), replies));
+            if (shard != null) shard.command(command, answer -> deliver(new Reply(node, answer), replies));
         }
         if (remote.isEmpty()) return;
         long id = register(replies);

@@ -3,7 +3,6 @@ package io.driftwood.gc.coordinator;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
-import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.CycleStatus;

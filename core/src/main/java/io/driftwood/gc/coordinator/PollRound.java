@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntToLongFunction;
 
 /** One command to a set of shards, repeated to the silent ones until each has answered once. */
 final class PollRound {
@@ -44,9 +43,7 @@ final class PollRound {
 
     void start(int[] shards, long nowNs) {
         for (int shard : shards)
-            waiting.put(
-                    shard,
-                    new CycleMessage.Target(shard, tree.routes().leader(shard)));
+            waiting.put(shard, new CycleMessage.Target(shard, tree.routes().leader(shard)));
         askedAtNs = nowNs;
         waiting.keySet().forEach(asked::accept);
         tree.ask(command, List.copyOf(waiting.values()), this::accept);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,7 @@ final class ShardStatusTracker {
     }
 
     /** Starts a round, and counts silence from it. */
-    PollRound ask(
-            GcCommand command,
-            int[] shards,
-            Consumer<Map<Integer, ShardGcStatus>> done) {
+    PollRound ask(GcCommand command, int[] shards, Consumer<Map<Integer, ShardGcStatus>> done) {
         long startedNs = loop.nanoTime();
         PollRound started = new PollRound(
                 tree, command, shard -> asked(shard, command), answer -> heard(answer, command, startedNs), done);

@@ -1,6 +1,5 @@
 package io.driftwood.gc.global;
 
-import java.util.Objects;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -21,6 +20,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ShortcutMessage;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,14 @@ public final class Marker implements Tracer.Policy {
                 counters,
                 spareFrames,
                 context.loop().nanoTime());
-        recorder = new MarkRecorder(heap, state, tracer, outbox, log, context.settings(), context.loop().nanoTime());
+        recorder = new MarkRecorder(
+                heap,
+                state,
+                tracer,
+                outbox,
+                log,
+                context.settings(),
+                context.loop().nanoTime());
         isConcluded = false;
         filter.clear();
         tracer.setScansGarbage(!state.boundary().isNone());
@@ -215,7 +222,10 @@ public final class Marker implements Tracer.Policy {
     }
 
     public boolean hasWork() {
-        if (isConcluded) return isTracing() && tracer.hasGrey() && !Objects.requireNonNull(recorder).hasResult();
+        if (isConcluded)
+            return isTracing()
+                    && tracer.hasGrey()
+                    && !Objects.requireNonNull(recorder).hasResult();
         return canScan() || (shortcuts != null && shortcuts.hasWork());
     }
 

@@ -1,7 +1,5 @@
 package io.driftwood.gc.global;
 
-import static io.driftwood.wire.Invariants.check;
-
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;

@@ -1,6 +1,5 @@
 package io.driftwood.gc.shard;
 
-import io.driftwood.heap.Bitmap;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -14,6 +13,7 @@ import io.driftwood.gc.GcLogRecord;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.RootProvider;
 import io.driftwood.gc.SatbBarrier;
+import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.MemoryBudget.Account;

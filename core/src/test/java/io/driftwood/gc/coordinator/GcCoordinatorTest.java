@@ -8,7 +8,7 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
-import io.driftwood.platform.SteppedLoop;
+import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Routes;
@@ -76,7 +76,8 @@ class GcCoordinatorTest implements DirectoryView {
     }
 
     private void obey(GcCommand command, Consumer<ShardGcStatus> reply) {
-        if (command instanceof GcCommand.BarrierOn start) boundaries.add(start.boundary().id());
+        if (command instanceof GcCommand.BarrierOn start)
+            boundaries.add(start.boundary().id());
         phase = switch (command) {
             case GcCommand.BarrierOn _ -> Phase.BARRIER_ON;
             case GcCommand.Trace _ -> cycle == cycleToGiveUp ? Phase.GAVE_UP : Phase.TRACING;

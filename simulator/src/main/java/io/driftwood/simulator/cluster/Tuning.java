@@ -56,7 +56,8 @@ public record Tuning(
                 collector.maxRemoteSatb(),
                 collector.filterSize(),
                 collector.directShards(),
-                collector.deepHops(), collector.progressNs());
+                collector.deepHops(),
+                collector.progressNs());
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, patient, replication, storage, budgetBytes);
     }
 
@@ -72,7 +73,8 @@ public record Tuning(
                 collector.maxRemoteSatb(),
                 collector.filterSize(),
                 collector.directShards(),
-                collector.deepHops(), collector.progressNs());
+                collector.deepHops(),
+                collector.progressNs());
         return new Tuning(memoryLimitBytes, longTurnNs, diskNs, directory, slow, replication, storage, budgetBytes);
     }
 
@@ -112,7 +114,8 @@ public record Tuning(
                 collector.maxRemoteSatb(),
                 collector.filterSize(),
                 collector.directShards(),
-                collector.deepHops(), collector.progressNs());
+                collector.deepHops(),
+                collector.progressNs());
         return new Tuning(
                 memoryLimitBytes,
                 random.oneOf(100, 300) * US,
@@ -144,8 +147,8 @@ public record Tuning(
                 random.oneOf(2, 4, 64),
                 random.oneOf(1, 24, 24),
                 random.oneOf(1, 2, 4, 64),
-// Marks here take a tenth of a second or less.
- MS);
+                // Marks here take a tenth of a second or less.
+                MS);
         ReplicationSettings usual = ReplicationSettings.DEFAULT;
         var replication = new ReplicationSettings(
                 usual.heartbeatNs(),

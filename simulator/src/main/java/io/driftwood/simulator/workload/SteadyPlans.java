@@ -35,8 +35,8 @@ public final class SteadyPlans {
 
     private void makeBook(SimulatedProgram program, Place place) {
         Draft empty = Draft.of(0, ordersPerBook, 0, 0);
-        program.start(new WorkloadCall<>("make a book", scope -> scope.async().allocate(place, empty))
-                .whenDone(book -> {
+        program.start(
+                new WorkloadCall<>("make a book", scope -> scope.async().allocate(place, empty)).whenDone(book -> {
                     String name = "book " + books.size();
                     program.keepFixture(name, book);
                     books.add(Objects.requireNonNull(program.fixture(name)));
@@ -61,7 +61,10 @@ public final class SteadyPlans {
     public void replan(long lifeNs) {
         SimulatedProgram program = Objects.requireNonNull(planner);
         program.process().schedule(program.random.below(2 * lifeNs / loaded), () -> {
-            replace(books.get(program.random.nextInt(books.size())), program.random.nextInt(ordersPerBook), () -> replans++);
+            replace(
+                    books.get(program.random.nextInt(books.size())),
+                    program.random.nextInt(ordersPerBook),
+                    () -> replans++);
             replan(lifeNs);
         });
     }
@@ -69,7 +72,8 @@ public final class SteadyPlans {
     private void replace(Ref book, int order, Runnable done) {
         SimulatedProgram program = Objects.requireNonNull(planner);
         // By the order, so that every shard keeps the same share of the live data.
-        Place away = Place.onShard(books.get((books.indexOf(book) + 1 + order % (books.size() - 1)) % books.size()).homeShard());
+        Place away = Place.onShard(books.get((books.indexOf(book) + 1 + order % (books.size() - 1)) % books.size())
+                .homeShard());
         program.start(new WorkloadCall<>(
                         "replan", scope -> scope.async().transact(tx -> publish(tx, book, order, away)), book)
                 .whenDone(_ -> done.run())
@@ -78,9 +82,12 @@ public final class SteadyPlans {
 
     private static CompletableFuture<Ref> publish(Transaction tx, Ref book, int order, Place away) {
         Place home = Place.onShard(book.homeShard());
-        List<Ref> ring = Stream.of(home, home, home, home, away, away).map(tx::declare).toList();
+        List<Ref> ring =
+                Stream.of(home, home, home, home, away, away).map(tx::declare).toList();
         for (int i = 0; i < ring.size(); i++)
-            tx.define(ring.get(i), Draft.of().refs(ring.get((i + 1) % ring.size())).longs(new long[30]));
+            tx.define(
+                    ring.get(i),
+                    Draft.of().refs(ring.get((i + 1) % ring.size())).longs(new long[30]));
         tx.setRef(book, order, ring.getFirst());
         return CompletableFuture.completedFuture(ring.getFirst());
     }
