@@ -190,7 +190,8 @@ public final class Marker implements Tracer.Policy {
     public boolean slice(int budget, long nowNs, Alarm alarm) {
         MarkRecorder records = isTracing() ? recorder : null;
         if (records != null && isConcluded) return finish(records, budget);
-        boolean logged = drainer.slice(nowNs, alarm) | (records != null && records.logProgress(nowNs, alarm));
+        boolean logged = drainer.slice(nowNs, alarm);
+        logged |= records != null && records.logProgress(nowNs, alarm);
         boolean marked = mark(budget, nowNs, alarm);
         if (!isTracing()) endShortcuts();
         if (shortcuts == null) return marked || logged;
