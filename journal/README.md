@@ -14,6 +14,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [The barrier and the termination test](barrier-and-termination.md) | Trace globally, with Yuasa's deletion barrier, and end the mark with two waves of polls | Five dead plans in six are cycles across nodes, which counting can't free |
 | [Marks in the log](marks-in-the-log.md) | Replicate marks, so that a failover does not lose the cycle | It costs nothing measurable: cycles of 0.90 to 0.96 s, against 0.94 to 1.00 |
+| [Churn](churn.md) | Log a mark's progress and its result, and let one full cycle wait for programs that keep dying | A scale model's heap was full in 258 s, and now lasts half an hour |
 | [Deep graphs](deep-graphs.md) | Probe between sampled waypoints, and follow the shortcuts at one shard | A cycle beside a chain of a million went from 364 s to 5.2 |
 | [Outages](outages.md) | While a party is absent, collect what was born since it left | The heap would otherwise double in 7 minutes; the price is one bit an object |
 | [Leases](leases.md) | The default lease is 30 s to ten minutes, ended early when a shard is about to fill | With ten minutes, one death left 28 of 180,000 replans to succeed |
@@ -113,7 +114,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [The simulator](simulator.md) | Run production code in virtual time, with faults aimed at messages | All 25 planted bugs are caught within 1,425 seeds |
 | [Collections under the simulator](simulated-collections.md) | Run blocking callers on threads, one at a time, and judge all their calls against one model | It catches all 12 planted bugs, and found three real ones |
-| [Loose ends of the new contracts](loose-ends.md) | Record the failures that were seen and not mended | 3 seeds of 4,000, and four other leads |
+| [Loose ends of the new contracts](loose-ends.md) | Record the failures that were seen and not mended | 2 seeds of 4,000, and four other leads |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
 | [Checking leases independently](checking-leases.md) | Judge jobs by a logbook that each transaction signs, and let no repeat excuse itself | 100,000 jobs took effect once under faults; reading the code found what no run did |
