@@ -234,12 +234,12 @@ final class Loops {
 
     /** The way for the coordinator's commands to reach a shard. As ever, one that is not led here does not answer. */
     GcCommandHandler gcCommandHandler(int id) {
-        return (command, verdictTerm, answered) -> ask(
+        return (command, answered) -> ask(
                 layout.loopOf(id),
                 (each, reply) -> {
                     Shard shard = each.shard(id);
                     GcCommandHandler handler = shard == null ? null : shard.gcCommandHandler();
-                    if (handler != null) handler.command(command, verdictTerm, reply);
+                    if (handler != null) handler.command(command, reply);
                 },
                 answered);
     }
