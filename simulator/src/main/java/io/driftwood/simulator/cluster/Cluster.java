@@ -35,8 +35,8 @@ public final class Cluster implements AutoCloseable {
     final ShadowShards shadows;
     final CopyWatch copies;
     final SimulatedNetwork net;
-    boolean watchesCopies = true;
     List<LoopCounts> loops = List.of(LoopCounts.ONE);
+    boolean beganEmpty = true;
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
@@ -77,9 +77,9 @@ public final class Cluster implements AutoCloseable {
         return machine;
     }
 
-    /** The operator repeats the order to found the cluster until it serves, and never gives it again. */
+    /** The operator repeats the order to found the cluster until it serves, and never gives it again. A restore needs none. */
     boolean isBeingFounded() {
-        return map.rootShard() == 0;
+        return beganEmpty && map.rootShard() == 0;
     }
 
     public List<String> seeds() {
@@ -95,8 +95,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** For a cluster that begins on disks which the {@link CopyWatch} has not seen filled, and gives up copies by a plan. */
-    public void ignoreCopies() {
-        watchesCopies = false;
+    public void beginOnGivenDisks() {
+        beganEmpty = false;
     }
 
     /** All but those that are gone for good. */

@@ -93,7 +93,7 @@ public final class Machine {
             freedAsLeader.clear();
             cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
-            if (cluster.watchesCopies) copies.afterTurn(cluster.map());
+            if (cluster.beganEmpty) copies.afterTurn(cluster.map());
             bound.afterTurn();
         };
         // Former programs' frames may still be on their way. A real node closes such a connection, and any other bad

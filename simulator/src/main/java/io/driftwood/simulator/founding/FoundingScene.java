@@ -127,7 +127,7 @@ public final class FoundingScene {
     /** A node that is absent comes back with an empty disk, or never. */
     private Cluster start(SimulatedNetwork net, ShadowShards shadows, Remains remains) {
         var cluster = new Cluster(world, net, random.split(), first.tuning(), shadows, first.machinesEver());
-        cluster.ignoreCopies();
+        cluster.beginOnGivenDisks();
         for (Machine machine : cluster.machines()) {
             SimulatedDisk disk = remains.disks().get(machine.host().address());
             if (disk != null) machine.replaceDisk(disk);
