@@ -57,6 +57,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
 | [Converting stored data](converting.md) | The release's own jars replay each copy, and describe it in a form that is free of any layout | Replaying old entries in the node tied every later change to every earlier format |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
+| [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
+| [Slow nodes](slow-nodes.md) | Compare each node's own delays with the median, and mark an outlier in the map | One throttled node made p99 8 to 20 times as long, under "All is well" |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
 | [Using the nodes that are added](elasticity.md) | Move only whole members, pool each node's memory, and send new objects where there is room | A cluster that had changed was refused at 25 to 50% of its memory, and now at 94 to 99% |
 | [A node that is gone for good](gone-for-good.md) | Name the node, and prove for each group that nothing is lost | One lost node took four forced recoveries, each with a false warning |

@@ -7,8 +7,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 | seed | it says | what is known |
 |---|---|---|
-| 5100985 | a committed entry was lost | After a salvage on n4 and n5, n1 applies another first entry of shard 1. But n1 was left out, and leads a directory of its own in the same term as n4 does. So `ShadowShards` seems to be comparing two clusters. That is from reading the trace, and is not proved |
-| 5100300 | `NoSuchElementException` | `FoundingScene.audit` finds no member of the directory that is at the open phase, just after a founding on an interrupted one. A node of the earlier founding was still running, so the scene may have taken its map. The exception is in the check |
+| 5100985, 5100300 | a committed entry was lost; `NoSuchElementException` | **Mended, in the simulator.** Its operator ordered the emptied seeds to found a cluster while another was being founded on restored disks. The nodes' maps showed two clusters, and the checks took one for the other. Both seeds pass with that order left out |
 
 ## Other leads
 

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster's status for a person. What is wrong comes last, where a long listing leaves it on the screen. */
 public final class StatusText {
@@ -147,7 +148,9 @@ public final class StatusText {
             table.row(
                     node.id(),
                     node.address(),
-                    node.host(),
+                    Stream.of(node.zone(), node.rack(), node.host())
+                            .filter(label -> !label.isEmpty())
+                            .collect(Collectors.joining("/")),
                     word(node.state()) + (timed ? " for " + Units.time(node.silentMs()) : ""),
                     leads.getOrDefault(node.id(), 0),
                     members.getOrDefault(node.id(), 0),

@@ -46,6 +46,8 @@ import picocli.CommandLine.Option;
             OperatorCommands.Collect.class,
             OperatorCommands.Drain.class,
             OperatorCommands.Undrain.class,
+            MaintenanceCommands.Maintenance.class,
+            MaintenanceCommands.SafeToStop.class,
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,

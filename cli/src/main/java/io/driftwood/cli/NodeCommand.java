@@ -17,6 +17,7 @@ import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
+import io.driftwood.wire.Site;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -81,6 +82,18 @@ final class NodeCommand implements Runnable {
             paramLabel = "LABEL",
             description = "Nodes with one label fail together, so they share no shard. Default: the machine's name.")
     private @Nullable String host;
+
+    @Option(
+            names = "--rack",
+            paramLabel = "LABEL",
+            description = "Its rack. A shard's copies are kept in different ones.")
+    private String rack = "";
+
+    @Option(
+            names = "--zone",
+            paramLabel = "LABEL",
+            description = "Its zone. With three, each shard has a copy in each.")
+    private String zone = "";
 
     @Option(names = "--data", paramLabel = "DIR", description = "Its own directory, on a local disk.")
     private @Nullable Path data;
@@ -311,12 +324,14 @@ final class NodeCommand implements Runnable {
                     "a node needs --seeds. For a cluster on this machine, try `driftwood cluster up`");
         if (cluster == null)
             throw new CommandException("a node needs --cluster, the name of the cluster that it is for");
+        var site = new Site(zone.strip(), rack.strip(), host == null ? machineName() : host.strip());
         NodeSettings node = NodeSettings.of(
                         cluster,
                         Objects.requireNonNullElse(advertise, listen).toString(),
-                        host == null ? machineName() : host.strip(),
+                        site.host(),
                         addresses.stream().map(Address::toString).toList(),
                         memoryPlan().objectBytes())
+                .at(site)
                 .withElectionNs(election.toNanos())
                 .with(storage())
                 .with(loopCounts())

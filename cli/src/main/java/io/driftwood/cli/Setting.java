@@ -49,7 +49,7 @@ record Setting(String name, String literal) {
         Matcher numbered = NUMBERED_LABEL.matcher(text);
         String value;
         if (quoted.matches()) value = inside(quoted).strip();
-        else if (name.equals("host") && numbered.matches()) value = unquoted(numbered.group(1));
+        else if (name.matches("host|rack|zone") && numbered.matches()) value = unquoted(numbered.group(1));
         else
             value = unquoted((name.equals("seeds") ? SEEDS_COMMENT : COMMENT)
                     .matcher(text)
@@ -70,7 +70,8 @@ record Setting(String name, String literal) {
         if (name.equals("seeds")) return value; // Each of them may have quotes of its own.
         if (value.matches("[" + QUOTES + "].*|.*[" + QUOTES + "]"))
             throw new IllegalArgumentException("its quotes must be a pair, around the whole value");
-        if (value.matches("[=:>]\\s.*|=.*|.*\\s=.*|.*=\\s.*|.*\\s(listen|seeds|host|data|memory|cluster|http)=.*"))
+        if (value.matches(
+                "[=:>]\\s.*|=.*|.*\\s=.*|.*=\\s.*|.*\\s(listen|seeds|host|rack|zone|data|memory|cluster|http)=.*"))
             throw new IllegalArgumentException("write one setting on a line, as name = value");
         return value;
     }

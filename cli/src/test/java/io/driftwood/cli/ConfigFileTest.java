@@ -99,6 +99,7 @@ class ConfigFileTest {
                     "rack1",
                     read("host", form.replace("N", "host").replace("V", "rack1"))
                             .node()
+                            .site()
                             .host(),
                     form);
             assertEquals(
@@ -118,8 +119,9 @@ class ConfigFileTest {
     void aLabelKeepsWhatTellsItFromOthers() throws IOException {
         for (String label : List.of("rack#1", "rack #1", "rack 1", "zone=a", "eu/west;1", "O'Hare 2", "Göteborg"))
             assertEquals(
-                    label, read("host", "host = " + label + "  # a note").node().host());
-        assertEquals("a # b", read("host", "host = \"a # b\"").node().host());
+                    label,
+                    read("host", "host = " + label + "  # a note").node().site().host());
+        assertEquals("a # b", read("host", "host = \"a # b\"").node().site().host());
     }
 
     @Test
@@ -208,7 +210,7 @@ class ConfigFileTest {
 
     @Test
     void theLastOfTwoLinesCountsAndTheLogSaysSo() throws IOException {
-        assertEquals("rack2", read("", "host = rack2").node().host());
+        assertEquals("rack2", read("", "host = rack2").node().site().host());
         assertTrue(warnings.toString().contains("sets host more than once"), warnings.toString());
     }
 

@@ -22,6 +22,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.wire.Site;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -107,7 +108,7 @@ final class VirtualCluster implements AutoCloseable {
             var settings = new NodeSettings(
                     "simulated",
                     host.address(),
-                    host.address(),
+                    Site.ofHost(host.address()),
                     SEEDS,
                     tuning.memoryLimitBytes(),
                     tuning.directory(),

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class NodeLiveness implements NodeObservations {
         long atNs;
         long writableAtNs;
         boolean declaredDead;
+        boolean isInMaintenance;
+        /** The process that has said that it is about to stop, or 0. */
+        long stopping;
 
         /** The process that was heard before the latest; how often such a one has spoken again, and when last. */
         long displaced;
@@ -54,6 +58,8 @@ public final class NodeLiveness implements NodeObservations {
             copy.atNs = atNs;
             copy.writableAtNs = writableAtNs;
             copy.declaredDead = declaredDead;
+            copy.isInMaintenance = isInMaintenance;
+            copy.stopping = stopping;
             copy.returns = returns;
             copy.returnedAtNs = returnedAtNs;
             return copy;
@@ -101,6 +107,8 @@ public final class NodeLiveness implements NodeObservations {
             heard.writableAtNs = heard.atNs;
             nodes.put(node.id(), heard);
         }
+        for (NodeEntry node : map.nodes())
+            Objects.requireNonNull(nodes.get(node.id())).isInMaintenance = node.maintenanceMs() > 0;
         before.forEach((id, heard) -> {
             unlist(heard);
             nodes.remove(id);
@@ -160,6 +168,7 @@ public final class NodeLiveness implements NodeObservations {
         for (ShardEntry shard : map.shards()) {
             for (int node : shard.nodes()) holders.set(node);
         }
+        for (NodeEntry node : map.nodes()) if (node.maintenanceMs() > 0) holders.clear(node.id());
         long silent =
                 holders.stream().filter(node -> silentNs(node) >= silentAfterNs).count();
         massSilence = silent > Math.max(2, holders.cardinality() / 4);
@@ -299,9 +308,35 @@ public final class NodeLiveness implements NodeObservations {
         if (heard == null) return Liveness.SUSPECT;
         if (heard.declaredDead) return Liveness.DEAD;
         // A node that can't write acknowledges nothing, so for its groups it might as well be silent.
-        if (clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
+        if (!heard.isInMaintenance && clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
         boolean well = heard.report != null && heard.report.diskProblem().isEmpty();
         return well && isHeard(node) ? Liveness.UP : Liveness.SUSPECT;
+    }
+
+    @Override
+    public boolean isAbsent(int node) {
+        return isAbsentFor(node, silentAfterNs);
+    }
+
+    @Override
+    public boolean isLongAbsent(int node) {
+        return isAbsentFor(node, settings.graceNs());
+    }
+
+    private boolean isAbsentFor(int node, long ns) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard == null || heard.declaredDead || clockNs.getAsLong() - heard.writableAtNs >= ns;
+    }
+
+    public void noteStopping(int node, long incarnation) {
+        LastHeartbeat heard = nodes.get(node);
+        if (heard != null) heard.stopping = incarnation;
+    }
+
+    @Override
+    public boolean isStopping(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard != null && isHeard(node) && heard.stopping == incarnation(node);
     }
 
     @Override

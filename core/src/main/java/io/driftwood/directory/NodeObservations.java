@@ -13,6 +13,21 @@ public interface NodeObservations {
 
     Liveness stateOf(int node);
 
+    /** Whether it has had the time to report, and has not; or can't write. A node that is only not heard of yet is not absent. */
+    default boolean isAbsent(int node) {
+        return stateOf(node) != Liveness.UP;
+    }
+
+    /** Whether it has been absent for a plain grace period, though its repair may be held off for longer. */
+    default boolean isLongAbsent(int node) {
+        return stateOf(node) == Liveness.DEAD;
+    }
+
+    /** Whether it has said that it is about to stop. */
+    default boolean isStopping(int node) {
+        return false;
+    }
+
     /** As last heard, or 0. */
     long incarnation(int node);
 

@@ -28,7 +28,18 @@ public record NodeReport(
         DiskStats disk,
         String diskProblem,
         List<MemberReport> members,
-        List<Detour> detours) {
+        List<Detour> detours,
+        Delays delays) {
+
+    /**
+     * How long things have taken since its last heartbeat, for comparing it with its peers.
+     *
+     * @param timerNs how late its timers have fired, on average
+     * @param roundTripNs how long the coordinator took to answer
+     */
+    public record Delays(long timerNs, long roundTripNs) {
+        public static final Delays NONE = new Delays(0, 0);
+    }
 
     /** @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0 */
     public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes) {
@@ -85,6 +96,7 @@ public record NodeReport(
         process.write(out);
         disk.write(out);
         out.string(diskProblem).list(members, MemberReport::write).list(detours, Detour::write);
+        out.i64(delays.timerNs).i64(delays.roundTripNs);
     }
 
     public static NodeReport read(Reader in) {
@@ -97,6 +109,7 @@ public record NodeReport(
                 DiskStats.read(in),
                 in.string(),
                 in.list(MemberReport::read),
-                in.list(Detour::read));
+                in.list(Detour::read),
+                new Delays(in.i64(), in.i64()));
     }
 }

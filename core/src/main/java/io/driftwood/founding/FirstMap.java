@@ -6,6 +6,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -85,15 +86,16 @@ final class FirstMap {
                 new ShardEntry(id, inFormerOrder, true, limitBytes, source.end().epoch(), new long[0]));
     }
 
-    /** A node on another host than these, if there is one, that has been given the fewest members. */
+    /** A node in another zone, or on another host, than these, if there is one, that has been given the fewest members. */
     private int another(List<Integer> nodes) {
-        List<String> hosts = present.values().stream()
+        List<String> zones = present.values().stream()
                 .filter(node -> nodes.contains(node.id()))
-                .map(NodeEntry::host)
+                .map(node -> node.site().domain(Site.Level.ZONE))
                 .toList();
         int chosen = present.values().stream()
                 .filter(node -> !nodes.contains(node.id()))
-                .min(Comparator.comparing((NodeEntry node) -> hosts.contains(node.host()))
+                .min(Comparator.comparing(
+                                (NodeEntry node) -> zones.contains(node.site().domain(Site.Level.ZONE)))
                         .thenComparing(NodeEntry::draining)
                         .thenComparing(node -> added.getOrDefault(node.id(), 0)))
                 .orElseThrow()

@@ -161,7 +161,7 @@ final class Bootstrap {
         List<NodeEntry> nodes = new ArrayList<>();
         for (int id = 1; id <= seeds.size(); id++) {
             NodeEntry node = seed(id).node;
-            nodes.add(new NodeEntry(id, node.address(), node.host(), node.memoryLimitBytes(), false));
+            nodes.add(node.withId(id));
         }
         long cluster = seed(id()).founding != 0 ? seed(id()).founding : ClusterIdentity.drawId(random);
         return new ClusterIdentity(

@@ -12,6 +12,8 @@ import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.Replaced;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.node.MembershipMessage.StopQuery;
+import io.driftwood.node.MembershipMessage.StopVerdict;
 import io.driftwood.node.MembershipMessage.Unformed;
 import io.driftwood.node.MembershipMessage.VotersReply;
 import io.driftwood.node.MembershipMessage.VotersRequest;
@@ -47,6 +49,8 @@ final class ClusterMembership {
 
     final HeartbeatSender heartbeats;
     final ReadinessGate readiness;
+    final StopGate stops;
+    final StuckGroups stuck;
     final LeaderlessAdmin leaderlessAdmin;
     final SalvageParty salvage;
     final Founder founder;
@@ -73,6 +77,8 @@ final class ClusterMembership {
         witness = new CommitWitness(self);
         heartbeats = new HeartbeatSender(self);
         readiness = new ReadinessGate(self);
+        stops = new StopGate(self, this::coordinator, heartbeats::isInTouch);
+        stuck = new StuckGroups(self.settings.directory().graceNs());
         salvage = new SalvageParty(self, salvaged, host, witness::positions);
         leaderlessAdmin = new LeaderlessAdmin(self, this::report, self.loops::excuse);
         founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
@@ -131,11 +137,13 @@ final class ClusterMembership {
                 self.disk.stats(self.loop.nanoTime()),
                 Objects.requireNonNullElse(self.loops.trouble(), ""),
                 self.loops.views().flatMap(view -> view.reports().stream()).toList(),
-                self.router.detours());
+                self.router.detours(),
+                heartbeats.delays());
     }
 
     void tick() {
         long now = self.loop.nanoTime();
+        heartbeats.ticked(now);
         if (salvage.holdsNode()) {
             // The salvage may have been finished without this node, and then the answer says so.
             if (isIntroductionDue(now)) introduceToAnyone();
@@ -194,6 +202,8 @@ final class ClusterMembership {
         if (!heartbeats.isDue(fingerprint)) return;
         heartbeats.sending(fingerprint);
         if (directoryHost != null) witness.observe();
+        stuck.observe(
+                self.loops.views().flatMap(view -> view.members().stream()).toList(), self.loop.nanoTime());
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
             heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
@@ -312,6 +322,11 @@ final class ClusterMembership {
                 if (reply != null) from.send(reply.frame());
             }
             case VotersReply reply -> readiness.heard(reply);
+            case StopQuery query -> {
+                Coordinator coordinator = coordinator();
+                if (coordinator != null) StopGate.answer(coordinator, query, verdict -> from.send(verdict.frame()));
+            }
+            case StopVerdict verdict -> stops.heard(verdict);
             case Announcement announcement ->
                 onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());
             case ReportRequest request -> {

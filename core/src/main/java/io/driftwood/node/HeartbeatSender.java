@@ -1,6 +1,7 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.NodeReport.Delays;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Refs;
@@ -18,6 +19,15 @@ final class HeartbeatSender {
     private long heardAtNs;
     private long heardTerm;
     private long sentFingerprint;
+    private Delays delays = Delays.NONE;
+    private long tickedNs;
+    /** The ticks since the last heartbeat, and how late they were in all. */
+    private int ticks;
+
+    private long lateNs;
+    private long roundTripNs;
+    /** When the first heartbeat that is still unanswered was sent. */
+    private long unansweredSinceNs;
 
     /** The node that has not answered the latest heartbeat, or 0. */
     private int awaited;
@@ -26,6 +36,18 @@ final class HeartbeatSender {
         this.self = self;
         settings = self.settings.directory();
         dueNs = self.loop.nanoTime();
+        tickedNs = dueNs;
+    }
+
+    void ticked(long nowNs) {
+        lateNs += Math.max(0, nowNs - tickedNs - settings.tickNs());
+        ticks++;
+        tickedNs = nowNs;
+    }
+
+    /** Between the last two heartbeats. */
+    Delays delays() {
+        return delays;
     }
 
     private int nodes() {
@@ -46,6 +68,10 @@ final class HeartbeatSender {
     void sending(long fingerprint) {
         sentFingerprint = fingerprint;
         sentAtNs = self.loop.nanoTime();
+        if (awaited == 0) unansweredSinceNs = sentAtNs;
+        delays = new Delays(lateNs / Math.max(1, ticks), roundTripNs);
+        lateNs = 0;
+        ticks = 0;
         dueNs = sentAtNs + Math.max(settings.heartbeatNs(), settings.intervalNs(nodes()) / 4);
     }
 
@@ -62,6 +88,7 @@ final class HeartbeatSender {
         awaited = 0;
         heardTerm = term;
         heardAtNs = self.loop.nanoTime();
+        roundTripNs = heardAtNs - unansweredSinceNs;
         dueNs = sentAtNs + settings.intervalNs(nodes()) - settings.tickNs() / 2;
     }
 

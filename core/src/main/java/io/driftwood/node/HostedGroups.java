@@ -132,9 +132,9 @@ final class HostedGroups {
 
     private void place(ClusterMap map) {
         placed = map;
-        if (self.holds(Refs.DIRECTORY)) replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup()));
+        if (self.holds(Refs.DIRECTORY)) replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup(), map));
         for (ShardEntry shard : map.shards()) {
-            if (self.holds(shard.id())) replication.place(shard.id(), Placements.of(shard));
+            if (self.holds(shard.id())) replication.place(shard.id(), Placements.of(shard, map));
         }
         for (MemberStatus member : replication.status()) {
             int id = member.group();

@@ -282,6 +282,7 @@ final class Loops {
         views().forEach(view -> view.members().forEach(member -> members.put(member.group(), member)));
         ClusterMap map = main.self.map();
         return Stream.concat(Stream.of(map.directoryGroup()), map.shards().stream())
+                .filter(group -> !(group.isOn(node) && group.suspends(node)))
                 .filter(group -> isBehind(group.isOn(node), members.get(group.id())))
                 .map(ShardEntry::id)
                 .toList();

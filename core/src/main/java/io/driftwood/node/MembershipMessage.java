@@ -2,6 +2,7 @@ package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.NodeSelector;
 import io.driftwood.node.CommitWitness.Commit;
 import io.driftwood.salvage.Succession;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -95,6 +96,33 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /**
+     * To the coordinator: whether these nodes may stop.
+     *
+     * @param stopping the sender, if it is about to stop in any case; otherwise 0
+     */
+    record StopQuery(long incarnation, long number, int stopping, NodeSelector nodes) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.STOP_QUERY)
+                    .i64(incarnation)
+                    .i64(number)
+                    .i32(stopping);
+            out.string(nodes.kind()).string(nodes.name());
+        }
+    }
+
+    /** @param obstacle why they may not, or empty */
+    record StopVerdict(long incarnation, long number, String obstacle) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.STOP_VERDICT)
+                    .i64(incarnation)
+                    .i64(number)
+                    .string(obstacle);
+        }
+    }
+
     /** A new map or a new coordinator, passed down a tree. */
     record Announcement(long term, int coordinator, ClusterIdentity identity) implements MembershipMessage {
         @Override
@@ -144,6 +172,8 @@ sealed interface MembershipMessage extends MessageBody {
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32(), in.list(Commit::read));
             case VOTERS_REQUEST -> new VotersRequest(in.i32(), in.i64());
             case VOTERS_REPLY -> new VotersReply(in.i64(), in.ints());
+            case STOP_QUERY -> new StopQuery(in.i64(), in.i64(), in.i32(), new NodeSelector(in.string(), in.string()));
+            case STOP_VERDICT -> new StopVerdict(in.i64(), in.i64(), in.string());
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));

@@ -18,6 +18,8 @@ enum MembershipMessageType implements Coded {
     WELCOME(9),
     VOTERS_REQUEST(10),
     VOTERS_REPLY(11),
+    STOP_QUERY(12),
+    STOP_VERDICT(13),
     REPLACED(20);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);

@@ -96,7 +96,7 @@ final class NodeContext {
     }
 
     NodeEntry entry() {
-        return new NodeEntry(id, settings.address(), settings.host(), disk.offeredBytes(), false);
+        return new NodeEntry(id, settings.address(), settings.site(), disk.offeredBytes());
     }
 
     Bootstrap.SeedReport asSeed(long term, boolean ordered) {

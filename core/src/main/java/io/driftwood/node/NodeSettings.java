@@ -4,13 +4,13 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.wire.Site;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * @param cluster the name of the only cluster that this node may join or found (F3)
  * @param address where other nodes and programs reach this node. It is also its name: see journal/cluster-formation.md
- * @param host a label shared by nodes that may fail together, such as those of one machine
  * @param seeds nodes to ask for the cluster, spelt as they advertise themselves. They can found one only if at least
  *     three are listed, all are up, all list the same ones, and none belongs to a cluster
  * @param memoryLimitBytes how much the objects of all its members may take
@@ -18,7 +18,7 @@ import java.util.List;
 public record NodeSettings(
         String cluster,
         String address,
-        String host,
+        Site site,
         List<String> seeds,
         long memoryLimitBytes,
         DirectorySettings directory,
@@ -30,7 +30,7 @@ public record NodeSettings(
 
     public NodeSettings {
         checkClusterName(cluster);
-        if (address.isBlank() || host.isBlank())
+        if (address.isBlank() || site.host().isBlank())
             throw new IllegalArgumentException("a node needs an address and a host");
         if (seeds.isEmpty()) throw new IllegalArgumentException("a node needs the address of at least one seed");
         if (memoryLimitBytes <= 0) throw new IllegalArgumentException("the memory limit must be positive");
@@ -53,7 +53,7 @@ public record NodeSettings(
         return new NodeSettings(
                 cluster,
                 address,
-                host,
+                Site.ofHost(host),
                 seeds,
                 memoryLimitBytes,
                 DirectorySettings.DEFAULT,
@@ -65,22 +65,27 @@ public record NodeSettings(
 
     NodeSettings withCluster(String name) {
         return new NodeSettings(
-                name, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage, loops);
+                name, address, site, seeds, memoryLimitBytes, directory, collector, replication, storage, loops);
+    }
+
+    public NodeSettings at(Site next) {
+        return new NodeSettings(
+                cluster, address, next, seeds, memoryLimitBytes, directory, collector, replication, storage, loops);
     }
 
     public NodeSettings with(DirectorySettings next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, next, collector, replication, storage, loops);
+                cluster, address, site, seeds, memoryLimitBytes, next, collector, replication, storage, loops);
     }
 
     public NodeSettings with(CollectorSettings next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, directory, next, replication, storage, loops);
+                cluster, address, site, seeds, memoryLimitBytes, directory, next, replication, storage, loops);
     }
 
     public NodeSettings with(ReplicationSettings next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, directory, collector, next, storage, loops);
+                cluster, address, site, seeds, memoryLimitBytes, directory, collector, next, storage, loops);
     }
 
     public NodeSettings withElectionNs(long ns) {
@@ -89,11 +94,11 @@ public record NodeSettings(
 
     public NodeSettings with(StorageSettings next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, next, loops);
+                cluster, address, site, seeds, memoryLimitBytes, directory, collector, replication, next, loops);
     }
 
     public NodeSettings with(LoopCounts next) {
         return new NodeSettings(
-                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, storage, next);
+                cluster, address, site, seeds, memoryLimitBytes, directory, collector, replication, storage, next);
     }
 }

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.NodeSelector;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryMember;
 import io.driftwood.directory.status.StatusBuilder;
@@ -40,6 +41,7 @@ import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.StepDoneMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -285,11 +287,21 @@ public final class ServerNode implements Actor {
         return busy;
     }
 
-    /** Hands away all that this node leads, so that stopping it fails no call. It gives up after a few seconds. */
+    /** Hands away all that this node leads, so that stopping it fails no call, and lets its groups drop absent members (R9). It gives up after a few seconds. */
     public void stopGracefully(Runnable done) {
         stopping = true;
         self.loops.tellMembers(Replication::transferLeaderships);
-        awaitHandOver(HAND_OVER_TICKS, done);
+        int[] steps = {2};
+        Runnable step = () -> {
+            if (--steps[0] == 0) done.run();
+        };
+        membership.stops.announceStop(step);
+        awaitHandOver(HAND_OVER_TICKS, step);
+    }
+
+    /** Tells why those nodes can't all be stopped now, or nothing if they can. With null it is of this node. */
+    public void askIfSafeToStop(@Nullable NodeSelector nodes, Consumer<String> answer) {
+        membership.stops.askIfSafe(nodes != null ? nodes : NodeSelector.of(self.id()), answer);
     }
 
     private void awaitHandOver(int ticksLeft, Runnable done) {
@@ -329,6 +341,7 @@ public final class ServerNode implements Actor {
         if (trouble != null) problems.add("This node " + trouble);
         if (self.fault() != null) problems.add(self.fault());
         if (membership.refusal() != null) problems.add(membership.refusal());
+        problems.addAll(membership.stuck.problems(self.loop.nanoTime()));
         boolean healthy = problems.isEmpty() && (gate == null || !gate.needsOperator());
 
         HostedGroups groups = self.loops.main.groups();

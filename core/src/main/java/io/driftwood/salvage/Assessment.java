@@ -74,8 +74,7 @@ public record Assessment(
         int highest = map.highestNode();
         for (Standing party : parties) {
             NodeEntry node = party.node();
-            if (map.nodeAt(node.address()) == null)
-                nodes.add(new NodeEntry(++highest, node.address(), node.host(), node.memoryLimitBytes(), false));
+            if (map.nodeAt(node.address()) == null) nodes.add(node.withId(++highest));
         }
         return map.withNodes(nodes, highest);
     }
@@ -89,7 +88,7 @@ public record Assessment(
         for (RecoveryReport report : found.values()) epoch = Math.max(epoch, Terms.epoch(report.term()));
         GroupPlacement placement = entry == null || entry.epoch() != epoch
                 ? new GroupPlacement(List.of(), epoch, List.of())
-                : Placements.of(entry);
+                : Placements.of(entry, map);
         RecoveryDecision decision = RecoveryDecision.of(found, epoch, placement);
         // The nodes answer one after another, so a witness may be ahead of a group that is still being written to.
         if (!decision.outlook().doubt().isEmpty() || found.values().stream().anyMatch(RecoveryReport::leads))

@@ -65,7 +65,8 @@ class RecoveryLimitTest implements Link {
     }
 
     private static NodeReport report(NodeEntry node, List<MemberReport> members) {
-        return new NodeReport(node, 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "", members, List.of());
+        return new NodeReport(
+                node, 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "", members, List.of(), NodeReport.Delays.NONE);
     }
 
     @Test
@@ -103,7 +104,16 @@ class RecoveryLimitTest implements Link {
         List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0));
         List<NodeReport> reports = List.of(
                 new NodeReport(
-                        nodes.get(0), 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "can't write", held, List.of()),
+                        nodes.get(0),
+                        1,
+                        0,
+                        1,
+                        ProcessStats.NONE,
+                        DiskStats.NONE,
+                        "can't write",
+                        held,
+                        List.of(),
+                        NodeReport.Delays.NONE),
                 report(nodes.get(1), List.of()),
                 report(nodes.get(2), List.of()));
         NodeLiveness liveness = NodeLiveness.of(map, reports, DirectorySettings.DEFAULT);

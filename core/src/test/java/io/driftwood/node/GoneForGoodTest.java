@@ -91,9 +91,10 @@ class GoneForGoodTest {
                     .filter(node -> node != shard.leader())
                     .findFirst()
                     .orElseThrow();
-            cluster.destroy(cluster.addressOf(gone));
+            assertTrue(cluster.command(AdminCommand.DRAIN, String.valueOf(gone)).ok());
             long endMs = cluster.nowMs() + 120_000;
             while (!hasFourVoters(cluster, shard.id(), shard.leader()) && cluster.nowMs() < endMs) cluster.run(MS / 20);
+            cluster.destroy(cluster.addressOf(gone));
             restart(cluster, leader);
             cluster.run(10_000 * MS);
 

@@ -46,15 +46,23 @@ final class Reconfigurer {
         tickIndex = recentIndex;
     }
 
-    /** The nodes that should have a member. With no usable placement, those that have. */
-    private List<Integer> placed() {
+    private @Nullable GroupPlacement usablePlacement() {
         GroupPlacement placement = member.placement();
         boolean usable = placement != null
                 && placement.epoch() == log.configuration().epoch()
                 && placement.nodes().size() >= 2;
-        return usable && placement != null
-                ? placement.nodes()
-                : Configuration.nodes(log.configuration().members());
+        return usable ? placement : null;
+    }
+
+    /** The nodes that should be in the configuration, the best leader first. With no usable placement, those that are. */
+    private List<Integer> placed() {
+        GroupPlacement placement = usablePlacement();
+        if (placement == null) return Configuration.nodes(log.configuration().members());
+        if (placement.suspended().isEmpty() && placement.slow().isEmpty()) return placement.nodes();
+        return placement.nodes().stream()
+                .filter(node -> !placement.suspended().contains(node))
+                .sorted(Comparator.comparing(placement.slow()::contains))
+                .toList();
     }
 
     void met(Identity here) {
@@ -131,6 +139,8 @@ final class Reconfigurer {
                     && (!progress.isVoter() || configuration.voters().size() > 2))
                 return wanted ? configuration.withLearner(successor) : configuration.without(node);
         }
+        Progress suspended = nextSuspended(leader);
+        if (suspended != null) return configuration.without(suspended.to().node());
         Progress surplus = surplus(leader, placed);
         if (surplus != null) return configuration.without(surplus.to().node());
         for (Progress progress : leader.followers()) {
@@ -145,19 +155,39 @@ final class Reconfigurer {
         return null;
     }
 
+    /** R9. The order is the directory's, which keeps each configuration on the way from having a majority in one zone. */
+    private @Nullable Progress nextSuspended(Leader leader) {
+        List<Integer> suspended = suspendedVoters();
+        if (suspended.isEmpty() || log.configuration().voters().size() <= 2) return null;
+        Progress voter = progressOn(leader, suspended.getFirst());
+        return voter != null && canDoWithout(leader, voter) ? voter : null;
+    }
+
+    private List<Integer> suspendedVoters() {
+        GroupPlacement placement = usablePlacement();
+        if (placement == null || placement.suspended().isEmpty()) return List.of();
+        return placement.suspended().stream()
+                .filter(Configuration.nodes(log.configuration().voters())::contains)
+                .toList();
+    }
+
     /** A voter that is not placed, once its replacement votes, and if a majority of the rest is keeping up. */
     private @Nullable Progress surplus(Leader leader, List<Integer> placed) {
         int voters = log.configuration().voters().size();
-        if (voters <= placed.size()) return null;
+        if (voters <= placed.size() || !suspendedVoters().isEmpty()) return null;
         Progress leaving = leader.followers().stream()
                 .filter(progress ->
                         progress.isVoter() && !placed.contains(progress.to().node()))
                 .max(Comparator.comparingLong(Progress::silenceNs))
                 .orElse(null);
+        return leaving != null && canDoWithout(leader, leaving) ? leaving : null;
+    }
+
+    private boolean canDoWithout(Leader leader, Progress leaving) {
         long staying = leader.followers().stream()
                 .filter(progress -> progress != leaving && progress.isVoter() && isCaughtUp(progress))
                 .count();
-        return 1 + staying > (voters - 1) / 2 ? leaving : null;
+        return 1 + staying > (log.configuration().voters().size() - 1) / 2;
     }
 
     /** Whom to transfer the leadership to, if anyone. A leader never removes itself: its transferee does that. */
@@ -172,7 +202,14 @@ final class Reconfigurer {
         }
 
         GroupPlacement placement = member.placement();
-        if (!member.applier().prefersFirstNode() || placement == null) return null;
+        if (placement == null) return null;
+        if (placement.slow().contains(context.node())) {
+            for (int node : placed) {
+                Progress progress = progressOn(leader, node);
+                if (progress != null && canLead(progress) && !placement.slow().contains(node)) return progress;
+            }
+        }
+        if (!member.applier().prefersFirstNode()) return null;
         Progress preferred = progressOn(leader, placed.getFirst());
         // A group that is not in use yet has no calls to disturb.
         boolean steady = !placement.founders().isEmpty()

@@ -18,7 +18,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Just enough HTTP for probes and scrapers: one request on each connection, and a page of text. When it has as many
@@ -34,7 +34,7 @@ final class PageServer implements AutoCloseable {
     record Page(int code, String text) {}
 
     private final ServerSocket listener = new ServerSocket();
-    private final Function<String, Page> pages;
+    private final BiFunction<String, String, Page> pages;
     private final SequencedSet<Socket> open = new LinkedHashSet<>();
 
     /** A thread outlasts its connection while it waits for a page. */
@@ -46,8 +46,8 @@ final class PageServer implements AutoCloseable {
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("driftwood-http").daemon().factory());
 
-    /** @param pages by their paths */
-    PageServer(InetSocketAddress address, Function<String, Page> pages) throws IOException {
+    /** @param pages by their paths and queries */
+    PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
         this.pages = pages;
         listener.bind(address, MAX_CONNECTIONS);
         threads.execute(this::accept);
@@ -91,14 +91,18 @@ final class PageServer implements AutoCloseable {
             socket.setSoTimeout(IDLE_MS);
             String[] words =
                     readHead(new BufferedInputStream(socket.getInputStream())).split(" ", 3);
-            Page page =
-                    words.length < 3 ? new Page(400, "that is not HTTP\n") : pages.apply(words[1].split("\\?", 2)[0]);
+            Page page = words.length < 3 ? new Page(400, "that is not HTTP\n") : page(words[1]);
             write(page, !words[0].equals("HEAD"), socket.getOutputStream());
         } catch (IOException e) {
             // The caller has gone, or has lost its place.
         } finally {
             drop(socket);
         }
+    }
+
+    private Page page(String target) {
+        String[] parts = target.split("\\?", 2);
+        return pages.apply(parts[0], parts.length == 1 ? "" : parts[1]);
     }
 
     /** The request's line and headers, up to the empty line. */

@@ -1,6 +1,7 @@
 package io.driftwood.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.driftwood.directory.NodeSelector;
 import io.driftwood.node.HostProcess;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** One life of a node within its process: its sockets, its disk and its loops. */
 final class ServerLife {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-    private static final int HAND_OVER_SECONDS = 10;
+    private static final int HAND_OVER_SECONDS = 22;
     private static final int FILE_DESCRIPTORS = 2048;
 
     private static final long REVIEW_EVERY_NS = 1_000_000_000;
@@ -89,7 +90,8 @@ final class ServerLife {
             node = made;
             return made;
         });
-        if (endpoints != null) endpoints.started(() -> ask(ServerNode::health), () -> ask(this::observe));
+        if (endpoints != null)
+            endpoints.started(() -> ask(ServerNode::health), () -> ask(this::observe), this::whyNotStop);
         LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
     }
 
@@ -109,6 +111,12 @@ final class ServerLife {
                 loops.traffic(),
                 budget.usage(),
                 expiry.left(Instant.now()));
+    }
+
+    private CompletableFuture<String> whyNotStop(@Nullable NodeSelector nodes) {
+        var obstacle = new CompletableFuture<String>();
+        loop.execute(() -> Objects.requireNonNull(node).askIfSafeToStop(nodes, obstacle::complete));
+        return obstacle;
     }
 
     private <T> CompletableFuture<T> ask(Function<ServerNode, T> question) {

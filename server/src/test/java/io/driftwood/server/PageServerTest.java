@@ -41,7 +41,7 @@ class PageServerTest {
     }
 
     private static PageServer start() throws IOException {
-        return new PageServer(new InetSocketAddress(LOOPBACK, 0), path -> new Page(200, path));
+        return new PageServer(new InetSocketAddress(LOOPBACK, 0), (path, _) -> new Page(200, path));
     }
 
     private static String ask(PageServer server, String request) throws IOException {

@@ -3,9 +3,11 @@ package io.driftwood.routing;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -14,12 +16,14 @@ import java.util.function.IntPredicate;
  */
 final class RelayGroups {
     private final Map<Integer, List<Integer>> groupOf = new HashMap<>();
+    private final Set<Integer> slow = new HashSet<>();
     private final int self;
     private final int column;
 
     /** @param self a node's id, or a program's negated */
     RelayGroups(List<NodeEntry> nodes, int self) {
         this.self = self;
+        for (NodeEntry node : nodes) if (node.isSlow()) slow.add(node.id());
         int size = (int) Math.ceil(Math.sqrt(nodes.size()));
         Map<String, List<Integer>> byHost = new LinkedHashMap<>();
         for (NodeEntry node : nodes)
@@ -43,7 +47,7 @@ final class RelayGroups {
         if (group == null || group.contains(self)) return node;
         for (int i = 0; i < group.size(); i++) {
             int entry = group.get(Math.floorMod(column + i, group.size()));
-            if (entry == node || isUsable.test(entry)) return entry;
+            if (entry == node || (!slow.contains(entry) && isUsable.test(entry))) return entry;
         }
         return node;
     }

@@ -30,6 +30,13 @@ public enum AdminCommand {
     DRAIN(true),
     /** {@code NODE}: lets a drained node hold members again. */
     UNDRAIN(true),
+    /**
+     * {@code MILLISECONDS NODES}: holds off the repair of those nodes for so long, or with 0 no longer. {@code NODES} is {@code node},
+     * {@code host}, {@code rack} or {@code zone}, and then an id, an address or a label.
+     */
+    MAINTENANCE(true),
+    /** {@code NODES}: answers why they can't all be stopped now, or nothing if they can. It waits for fresh reports. */
+    SAFE_TO_STOP(false),
     /** {@code NODE}: takes a node that holds nothing off the map. If it is still running, it joins again. */
     FORGET(true),
     /**

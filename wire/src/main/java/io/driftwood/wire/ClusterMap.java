@@ -3,6 +3,8 @@ package io.driftwood.wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,18 +55,67 @@ public record ClusterMap(
      * @param id from 1
      * @param memoryLimitBytes how much the objects of all its members may take
      * @param draining whether an operator wants it to hold nothing
+     * @param maintenanceMs for how much longer its members are not to be replaced, if it is silent. The coordinator counts it down
+     * @param slowness a slow node keeps its members, but neither leads nor relays where another could
      */
-    public record NodeEntry(int id, String address, String host, long memoryLimitBytes, boolean draining) {
+    public record NodeEntry(
+            int id,
+            String address,
+            Site site,
+            long memoryLimitBytes,
+            boolean draining,
+            long maintenanceMs,
+            Slowness slowness) {
         public NodeEntry(int id, String address, String host) {
             this(id, address, host, 0, false);
         }
 
+        public NodeEntry(int id, String address, String host, long memoryLimitBytes, boolean draining) {
+            this(id, address, Site.ofHost(host), memoryLimitBytes, draining, 0, Slowness.NONE);
+        }
+
+        /** A node as it describes itself. */
+        public NodeEntry(int id, String address, Site site, long memoryLimitBytes) {
+            this(id, address, site, memoryLimitBytes, false, 0, Slowness.NONE);
+        }
+
+        public String host() {
+            return site.host();
+        }
+
+        public boolean isSlow() {
+            return slowness != Slowness.NONE;
+        }
+
+        public NodeEntry withId(int next) {
+            return new NodeEntry(next, address, site, memoryLimitBytes, draining, maintenanceMs, slowness);
+        }
+
+        /** With what the node now says of itself, and what the directory has decided about it. */
+        public NodeEntry describedAs(NodeEntry own) {
+            return new NodeEntry(id, address, own.site, own.memoryLimitBytes, draining, maintenanceMs, slowness);
+        }
+
+        public NodeEntry withDraining(boolean next) {
+            return new NodeEntry(id, address, site, memoryLimitBytes, next, maintenanceMs, slowness);
+        }
+
+        public NodeEntry withMaintenanceMs(long next) {
+            return new NodeEntry(id, address, site, memoryLimitBytes, draining, next, slowness);
+        }
+
+        public NodeEntry withSlowness(Slowness next) {
+            return new NodeEntry(id, address, site, memoryLimitBytes, draining, maintenanceMs, next);
+        }
+
         public void write(Writer out) {
-            out.i32(id).string(address).string(host).i64(memoryLimitBytes).bool(draining);
+            site.write(out.i32(id).string(address));
+            out.i64(memoryLimitBytes).bool(draining).i64(maintenanceMs).code(slowness);
         }
 
         public static NodeEntry read(Reader in) {
-            return new NodeEntry(in.i32(), in.string(), in.string(), in.i64(), in.bool());
+            return new NodeEntry(
+                    in.i32(), in.string(), Site.read(in), in.i64(), in.bool(), in.i64(), Slowness.read(in));
         }
     }
 
@@ -76,6 +127,7 @@ public record ClusterMap(
      * @param heir the node of the latest such member, or 0
      * @param founders until it opens, the incarnation of each of its nodes that may start it empty (R4)
      * @param fullness by which programs choose where new objects go
+     * @param suspended the nodes that its configuration is to do without for now, in the order in which they are dropped (R9)
      */
     public record ShardEntry(
             int id,
@@ -85,7 +137,20 @@ public record ClusterMap(
             int epoch,
             int heir,
             long[] founders,
-            Fullness fullness) {
+            Fullness fullness,
+            int[] suspended) {
+        public ShardEntry(
+                int id,
+                int[] nodes,
+                boolean open,
+                long limitBytes,
+                int epoch,
+                int heir,
+                long[] founders,
+                Fullness fullness) {
+            this(id, nodes, open, limitBytes, epoch, heir, founders, fullness, new int[0]);
+        }
+
         public ShardEntry(int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders) {
             this(id, nodes, open, limitBytes, epoch, 0, founders, Fullness.ROOMY);
         }
@@ -95,6 +160,14 @@ public record ClusterMap(
         }
 
         public boolean isOn(int node) {
+            return contains(nodes, node);
+        }
+
+        public boolean suspends(int node) {
+            return contains(suspended, node);
+        }
+
+        private static boolean contains(int[] nodes, int node) {
             for (int member : nodes) {
                 if (member == node) return true;
             }
@@ -109,12 +182,21 @@ public record ClusterMap(
                     .i32(epoch)
                     .i32(heir)
                     .longs(founders)
-                    .code(fullness);
+                    .code(fullness)
+                    .ints(suspended);
         }
 
         static ShardEntry read(Reader in) {
             return new ShardEntry(
-                    in.u16(), in.ints(), in.bool(), in.i64(), in.i32(), in.i32(), in.longs(), Fullness.read(in));
+                    in.u16(),
+                    in.ints(),
+                    in.bool(),
+                    in.i64(),
+                    in.i32(),
+                    in.i32(),
+                    in.longs(),
+                    Fullness.read(in),
+                    in.ints());
         }
     }
 
@@ -126,6 +208,16 @@ public record ClusterMap(
     /** The nodes that should have a member of the directory. */
     public int[] directory() {
         return directoryGroup.nodes;
+    }
+
+    /** The directory, and then the shards. */
+    public Stream<ShardEntry> groups() {
+        return Stream.concat(Stream.of(directoryGroup), shards.stream());
+    }
+
+    public boolean isSlow(int node) {
+        NodeEntry entry = node(node);
+        return entry != null && entry.isSlow();
     }
 
     public @Nullable NodeEntry node(int id) {
@@ -183,6 +275,10 @@ public record ClusterMap(
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
                 cluster, version, next, directoryGroup, shards, rootShard, highest, highestShard, ancestry);
+    }
+
+    public ClusterMap withEachNode(UnaryOperator<NodeEntry> change) {
+        return withNodes(nodes.stream().map(change).toList(), highestNode);
     }
 
     public ClusterMap withDirectory(ShardEntry next) {

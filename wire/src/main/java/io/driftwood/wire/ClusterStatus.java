@@ -76,6 +76,8 @@ public record ClusterStatus(
     public record Node(
             int id,
             String address,
+            String zone,
+            String rack,
             String host,
             NodeState state,
             long silentMs,
@@ -85,7 +87,13 @@ public record ClusterStatus(
             ProcessStats process,
             DiskStats disk) {
         void write(Writer out) {
-            out.i32(id).string(address).string(host).code(state).i64(silentMs);
+            out.i32(id)
+                    .string(address)
+                    .string(zone)
+                    .string(rack)
+                    .string(host)
+                    .code(state)
+                    .i64(silentMs);
             out.i64(incarnation).i64(uptimeMs).i64(memoryLimitBytes);
             process.write(out);
             disk.write(out);
@@ -94,6 +102,8 @@ public record ClusterStatus(
         static Node read(Reader in) {
             return new Node(
                     in.i32(),
+                    in.string(),
+                    in.string(),
                     in.string(),
                     in.string(),
                     NodeState.read(in),

@@ -6,6 +6,8 @@ import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.NodeSelector;
+import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -109,16 +111,37 @@ final class AdminCommandHandler {
         String answer = draining
                 ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
                 : "Node " + node.id() + " will take its share of shards again.";
-        edit(request, map -> withDraining(map, node.id(), draining), () -> request.answerText(answer));
+        edit(
+                request,
+                map -> map.withEachNode(each -> each.id() == node.id() ? each.withDraining(draining) : each),
+                () -> request.answerText(answer));
     }
 
-    private static ClusterMap withDraining(ClusterMap map, int id, boolean draining) {
-        List<NodeEntry> nodes = map.nodes().stream()
-                .map(node -> node.id() != id
-                        ? node
-                        : new NodeEntry(id, node.address(), node.host(), node.memoryLimitBytes(), draining))
-                .toList();
-        return map.withNodes(nodes, map.highestNode());
+    void maintain(AdminRequest request, Maintenance maintenance) {
+        if (!request.argument(0).matches("\\d{1,15}")) {
+            request.refuse("'" + request.argument(0) + "' is no number of milliseconds.");
+            return;
+        }
+        long forMs = Long.parseLong(request.argument(0));
+        NodeSelector selector = NodeSelector.of(
+                request.arguments().subList(1, request.arguments().size()));
+        List<Integer> nodes = selector.in(state.map());
+        if (nodes.isEmpty()) {
+            request.refuse(selector.whyEmpty());
+            return;
+        }
+        LOG.info("An operator holds off the repair of {} for {} ms", selector, forMs);
+        String answer = forMs == 0
+                ? "The maintenance of " + StatusFormat.nodes(nodes) + " is over."
+                : "For " + StatusFormat.duration(forMs) + ", the copies on " + StatusFormat.nodes(nodes)
+                        + " will not be made again elsewhere.";
+        edit(request, map -> maintenance.set(map, nodes, forMs), () -> request.answerText(answer));
+    }
+
+    void checkStop(AdminRequest request, StopChecks stops) {
+        NodeSelector selector = NodeSelector.of(request.arguments());
+        if (selector.in(state.map()).isEmpty()) request.refuse(selector.whyEmpty());
+        else stops.askIfSafe(selector, request::answerText);
     }
 
     void forget(AdminRequest request) {

@@ -26,6 +26,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Shortage;
+import io.driftwood.wire.Slowness;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.LeaveMessage;
@@ -33,9 +34,9 @@ import io.driftwood.wire.message.RenewMessage;
 import io.driftwood.wire.message.ReportedMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,11 +57,15 @@ public final class Coordinator {
     private final EarlyExpiry earlyExpiry;
     private final RoomMonitor room;
     private final AdminCommandHandler commands;
+    private final Maintenance maintenance;
+    private final StopChecks stops;
+    private final SlowNodes slowNodes = new SlowNodes();
     private final StatusService statusService;
     private final FoundingDriver founding;
     private @Nullable GcCoordinator gcCoordinator;
     private List<Shortage> shortages = List.of();
     private long nextDiagnosisNs;
+    private long nextComparisonNs;
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
@@ -83,6 +88,8 @@ public final class Coordinator {
                 state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings);
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
+        maintenance = new Maintenance(state, editor, clock);
+        stops = new StopChecks(state, liveness, clock);
         commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
         founding = new FoundingDriver(new FoundingRegistry(state, proposals, editor), host.routes(), host.loop());
@@ -111,6 +118,9 @@ public final class Coordinator {
             leases.expireSilent();
             if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), gc());
             if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());
+            if (clock.getAsLong() >= nextComparisonNs) compareNodes();
+            maintenance.tick();
+            stops.tick();
             founding.tick();
             editor.tick();
         }
@@ -120,6 +130,19 @@ public final class Coordinator {
         nextDiagnosisNs =
                 nowNs + 2 * host.settings().intervalNs(state.map().nodes().size());
         shortages = room.diagnose(nowNs, cycle());
+    }
+
+    private void compareNodes() {
+        nextComparisonNs = clock.getAsLong() + host.settings().heartbeatNs();
+        Map<Integer, Slowness> changes = slowNodes.review(state.map(), liveness::isHeard);
+        if (changes.isEmpty()) return;
+        changes.forEach((node, slowness) -> {
+            if (slowness == Slowness.NONE) LOG.info("Node {} keeps up with its peers again", node);
+            else LOG.warn("Node {} is much slower than its peers ({}), and is to lead nothing", node, slowness);
+        });
+        editor.edit(
+                map -> map.withEachNode(node -> node.withSlowness(changes.getOrDefault(node.id(), node.slowness()))),
+                () -> {});
     }
 
     /** The log must have a map, and none older than the nodes have, before anything else is put in it. */
@@ -168,12 +191,18 @@ public final class Coordinator {
 
     public void heartbeat(NodeReport report) {
         editor.heard(report);
+        slowNodes.heard(report);
+    }
+
+    public StopChecks stops() {
+        return stops;
     }
 
     /** The first few groups that one more stop would halt. Null unless that process is the one last heard as that node. */
     public int @Nullable [] groupsShortOfVoters(int node, long incarnation) {
         if (liveness.incarnation(node) != incarnation) return null;
-        return Stream.concat(Stream.of(state.map().directoryGroup()), state.map().shards().stream())
+        return state.map()
+                .groups()
                 .filter(each -> each.open() && !liveness.hasAllVotersUp(each))
                 .limit(MAX_GROUPS_NAMED)
                 .mapToInt(ClusterMap.ShardEntry::id)
@@ -225,6 +254,8 @@ public final class Coordinator {
             case EVICT -> commands.evict(request);
             case DRAIN -> commands.drain(request, true);
             case UNDRAIN -> commands.drain(request, false);
+            case MAINTENANCE -> commands.maintain(request, maintenance);
+            case SAFE_TO_STOP -> commands.checkStop(request, stops);
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +104,7 @@ final class MapEditor {
     private boolean admit(NodeEntry node) {
         NodeEntry listed = byAddress.get(node.address());
         boolean current = listed != null
-                && listed.host().equals(node.host())
+                && listed.site().equals(node.site())
                 && listed.memoryLimitBytes() == node.memoryLimitBytes();
         // Twins would each undo the other's description, without end.
         boolean isDisputed = listed != null && liveness.hasTwin(listed.id());
@@ -204,6 +205,11 @@ final class MapEditor {
     }
 
     private void logMove(ShardEntry before, ShardEntry after) {
+        if (!IntStream.of(after.suspended()).allMatch(before::suspends))
+            LOG.warn(
+                    "For now {} does without {}, so that its other members can restart",
+                    StatusFormat.group(after.id()),
+                    StatusFormat.nodes(after.suspended()));
         for (int node : before.nodes()) {
             if (after.isOn(node)) continue;
             boolean dead = liveness.stateOf(node) == NodeObservations.Liveness.DEAD;
@@ -242,8 +248,7 @@ final class MapEditor {
             nodes.remove(listed);
             int id = listed != null ? listed.id() : formerId(applicant, nodes, highest);
             if (id == 0) id = ++highest;
-            boolean draining = listed != null && listed.draining();
-            nodes.add(new NodeEntry(id, applicant.address(), applicant.host(), applicant.memoryLimitBytes(), draining));
+            nodes.add(listed != null ? listed.describedAs(applicant) : applicant.withId(id));
         }
         applicants.clear();
         nodes.sort(Comparator.comparingInt(NodeEntry::id));

@@ -1,23 +1,30 @@
 package io.driftwood.directory.placement;
 
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The moves that can wait: members apart on hosts, then members in proportion to memory, and leaders even over nodes.
- * Each one strictly lessens the sharing of hosts, or else the unevenness, so they come to an end. No member is moved
+ * The moves that can wait: members apart in zones, racks and hosts, then members in proportion to memory, and leaders even over nodes.
+ * Each one strictly lessens the sharing of those, or else the unevenness, so they come to an end. No member is moved
  * if that would waste memory, or heap up data on one node. Only groups at full strength are touched.
  */
 final class Balancer {
+    private static final List<Function<NodeModel, FailureDomain>> LEVELS =
+            List.of(node -> node.zone, node -> node.rack, node -> node.host);
+
     private final PlacementModel model;
     private final CapacityGauge gauge;
     private int steps;
@@ -29,22 +36,43 @@ final class Balancer {
     }
 
     void balance() {
-        long hosts = model.usableHosts();
-        separate(model.directory, hosts);
-        for (GroupModel shard : model.shards) separate(shard, hosts);
-        evenMembers();
+        long[] domains = LEVELS.stream()
+                .mapToLong(level -> model.usable.stream().map(level).distinct().count())
+                .toArray();
+        boolean isWaiting = separate(model.directory, domains);
+        for (GroupModel shard : model.shards) isWaiting |= separate(shard, domains);
+        // The nodes that those members wait for look idle, and would be filled with strangers.
+        if (!isWaiting && !model.isMakingDoWithoutAZone()) evenMembers();
         evenLeaders();
     }
 
-    private void separate(GroupModel group, long hosts) {
-        for (NodeModel member : List.copyOf(group.members.reversed())) {
-            if (group.sharingHost(member, member) == 0 || steps == 0 || !group.isAtRest()) continue;
-            if (group.isAsApartAsOn(hosts)) return;
-            NodeModel target = PlacementPlanner.bestTarget(model, group, member);
-            if (target == null || group.sharingHost(target, member) >= group.sharingHost(member, member)) continue;
+    /** Returns whether a member is waiting for its best place, which is busy with other copies. */
+    private boolean separate(GroupModel group, long[] domains) {
+        if (steps == 0 || !group.isAtRest() || isAsApartAsCanBe(group, domains)) return false;
+        List<NodeModel> loosestFirst = new ArrayList<>(group.members.reversed());
+        loosestFirst.sort(Comparator.<NodeModel>comparingInt(node -> node.ties(group, null))
+                .thenComparingInt(node -> -node.load()));
+        for (NodeModel member : loosestFirst) {
+            NodeModel target =
+                    PlacementPlanner.best(model, group, member, node -> node.canTake(group) || node.hasRoomFor(group));
+            if (target == null || group.sharing(target, member) >= group.sharing(member, member)) continue;
+            if (!target.canTake(group)) return true;
             model.replace(group, member, target);
             steps--;
+            if (!group.isAtRest()) break;
         }
+        return false;
+    }
+
+    /** Whether no placement on so many zones, racks and hosts could share them less. */
+    private static boolean isAsApartAsCanBe(GroupModel group, long[] domains) {
+        for (int i = 0; i < domains.length; i++) {
+            Map<FailureDomain, Long> members =
+                    group.members.stream().collect(Collectors.groupingBy(LEVELS.get(i), Collectors.counting()));
+            if (members.size() < Math.min(domains[i], group.members.size())
+                    || Collections.max(members.values()) > Math.ceilDiv(group.members.size(), domains[i])) return false;
+        }
+        return true;
     }
 
     private void evenMembers() {
@@ -79,7 +107,9 @@ final class Balancer {
         }
         moves.sort(Comparator.<MemberMove>comparingDouble(move -> -relief(move.from()))
                 .thenComparing(move -> !move.shard().fresh)
+                .thenComparingInt(move -> -Math.max(0, move.tiesGained()))
                 .thenComparing(move -> move.shard().home() == move.from())
+                .thenComparing(move -> move.tiesGained() < 0)
                 .thenComparing(move -> !node.isPartnerOf(move.shard().home()))
                 .thenComparingLong(move -> move.shard().bytes));
         for (MemberMove move : moves) {

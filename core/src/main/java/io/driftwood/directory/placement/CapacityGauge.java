@@ -27,12 +27,12 @@ final class CapacityGauge {
         trials = MAX_NODE_VISITS / Math.max(1, model.nodes.size());
     }
 
-    /** No host, or no node if hosts are too few, can have two copies of an object. */
+    /** No zone, or no node if zones are too few, can have two copies of an object. */
     static long idealBytes(PlacementModel model) {
         long[] sizes = model.usable.stream()
-                .map(node -> node.host)
+                .map(node -> node.zone)
                 .distinct()
-                .mapToLong(host -> host.usableBytes)
+                .mapToLong(zone -> zone.usableBytes)
                 .toArray();
         if (sizes.length < REPLICATION_FACTOR)
             sizes = model.usable.stream().mapToLong(NodeModel::memoryBytes).toArray();

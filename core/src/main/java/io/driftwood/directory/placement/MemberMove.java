@@ -8,12 +8,17 @@ record MemberMove(GroupModel shard, NodeModel from, NodeModel to) {
     /** Data is spread between two nodes once the parts of their memory that are in use differ by this much. */
     static final double MAX_FILL_GAP = 0.25;
 
-    /** Whether it can start now, and leaves the shard on as many hosts. */
+    /** Whether it can start now, and leaves the shard as widely spread. */
     boolean isPossible() {
         return !shard.members.contains(to)
                 && shard.isAtRest()
                 && to.canTake(shard)
-                && shard.sharingHost(to, from) <= shard.sharingHost(from, from);
+                && shard.sharing(to, from) <= shard.sharing(from, from);
+    }
+
+    /** How much nearer it brings the nodes to trios, each of which holds the same shards. */
+    int tiesGained() {
+        return to.ties(shard, from) - from.ties(shard, null);
     }
 
     /** Whether it is worth making in order to spread data. */

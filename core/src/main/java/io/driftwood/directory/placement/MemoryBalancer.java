@@ -92,7 +92,7 @@ final class MemoryBalancer {
                     shard,
                     idlestFirst.stream()
                             .filter(node -> !shard.members.contains(node))
-                            .min(Comparator.comparingInt(node -> shard.sharingHost(node, null)))
+                            .min(Comparator.comparingInt(node -> shard.sharing(node, null)))
                             .orElseThrow());
         }
         return true;

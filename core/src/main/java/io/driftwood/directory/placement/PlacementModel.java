@@ -10,6 +10,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's working copy. */
@@ -29,6 +33,8 @@ final class PlacementModel {
         final NodeEntry entry;
         final Liveness liveness;
         final long incarnation;
+        final FailureDomain zone;
+        final FailureDomain rack;
         final FailureDomain host;
         final List<GroupModel> shards = new ArrayList<>(REPLICATION_FACTOR + 1);
         /** The shards that are leaving it, and take its memory until they have. */
@@ -38,9 +44,11 @@ final class PlacementModel {
         /** How many groups are being copied to it. */
         int incoming;
 
-        private NodeModel(NodeEntry entry, FailureDomain host, NodeObservations seen) {
+        private NodeModel(NodeEntry entry, Function<Site.Level, FailureDomain> domains, NodeObservations seen) {
             this.entry = entry;
-            this.host = host;
+            zone = domains.apply(Site.Level.ZONE);
+            rack = domains.apply(Site.Level.RACK);
+            host = domains.apply(Site.Level.HOST);
             liveness = seen.stateOf(entry.id());
             incarnation = seen.incarnation(entry.id());
         }
@@ -112,6 +120,17 @@ final class PlacementModel {
             return (2.0 * nth - 1) / memoryBytes();
         }
 
+        /** How often its other shards put it beside the group's members, leaving one of those out. In a trio it is at its highest. */
+        int ties(GroupModel group, @Nullable NodeModel replaced) {
+            int ties = 0;
+            for (GroupModel shard : shards) {
+                if (shard == group) continue;
+                for (NodeModel partner : shard.members)
+                    if (partner != this && partner != replaced && group.members.contains(partner)) ties++;
+            }
+            return ties;
+        }
+
         boolean isPartnerOf(NodeModel other) {
             for (GroupModel shard : shards) {
                 if (shard.members.contains(other)) return true;
@@ -120,11 +139,16 @@ final class PlacementModel {
         }
     }
 
-    /** The nodes that share a host label, and so may fail together. */
+    /** The nodes that share a label, and so may fail together. */
     static final class FailureDomain {
+        int nodes;
         int usableNodes;
         long usableBytes;
         int members;
+
+        boolean isDown() {
+            return usableNodes == 0 && nodes > 1;
+        }
     }
 
     /** A group. Its first member is its home, which should lead it. */
@@ -155,6 +179,7 @@ final class PlacementModel {
         boolean leaderless;
 
         long[] founders = {};
+        int[] suspended = {};
 
         private GroupModel(int id) {
             this.id = id;
@@ -197,28 +222,28 @@ final class PlacementModel {
             return members.stream().allMatch(member -> member == absent || (member.isUsable() && votes(member)));
         }
 
-        /** How many members share a host with the node, not counting the one that it would replace. */
-        int sharingHost(NodeModel node, @Nullable NodeModel replaced) {
+        /**
+         * How near the node is to the members, not counting the one that it would replace; 0 if it shares nothing with them. One member
+         * in its zone outweighs any number in its rack, and one in its rack any number on its host.
+         */
+        int sharing(NodeModel node, @Nullable NodeModel replaced) {
             int sharing = 0;
             for (NodeModel member : members) {
-                if (member != replaced && member.host == node.host) sharing++;
+                if (member == replaced) continue;
+                if (member.zone == node.zone) sharing += 1 << 16;
+                if (member.rack == node.rack) sharing += 1 << 8;
+                if (member.host == node.host) sharing++;
             }
             return sharing;
         }
 
-        /** The member that shares its host with the most others. */
+        /** The member that shares the most with the others. */
         NodeModel mostCrowded() {
-            return Collections.max(members.reversed(), Comparator.comparingInt(node -> sharingHost(node, node)));
+            return Collections.max(members.reversed(), Comparator.comparingInt(node -> sharing(node, node)));
         }
 
-        int mostOnOneHost() {
-            return sharingHost(mostCrowded(), null);
-        }
-
-        /** Whether no placement on so many hosts could share them less. */
-        boolean isAsApartAsOn(long hosts) {
-            long used = members.stream().map(node -> node.host).distinct().count();
-            return used >= hosts && mostOnOneHost() <= Math.ceilDiv(members.size(), hosts);
+        long membersIn(FailureDomain zone) {
+            return members.stream().filter(member -> member.zone == zone).count();
         }
 
         ShardEntry toEntry() {
@@ -226,7 +251,7 @@ final class PlacementModel {
             for (int i = 0; i < ids.length; i++) ids[i] = members.get(i).id();
             if (fresh)
                 founders = members.stream().mapToLong(node -> node.incarnation).toArray();
-            return new ShardEntry(id, ids, open, limitBytes, epoch, heir, founders, fullness);
+            return new ShardEntry(id, ids, open, limitBytes, epoch, heir, founders, fullness, suspended);
         }
     }
 
@@ -234,32 +259,37 @@ final class PlacementModel {
     final List<NodeModel> usable = new ArrayList<>();
     final List<GroupModel> shards = new ArrayList<>();
     final GroupModel directory;
+    final NodeObservations seen;
+    private final Map<Integer, NodeModel> byId = new HashMap<>();
     private final ClusterMap base;
-    private final NodeObservations seen;
+    private long usableBytes;
     private int highestShard;
 
     PlacementModel(ClusterMap map, NodeObservations seen) {
         base = map;
         this.seen = seen;
         highestShard = map.highestShard();
-        Map<String, FailureDomain> hosts = new HashMap<>();
-        Map<Integer, NodeModel> byId = new HashMap<>();
+        Map<String, FailureDomain> domains = new HashMap<>();
         for (NodeEntry listed : map.nodes()) {
-            NodeModel node =
-                    new NodeModel(listed, hosts.computeIfAbsent(listed.host(), name -> new FailureDomain()), seen);
+            NodeModel node = new NodeModel(
+                    listed,
+                    level -> domains.computeIfAbsent(level + listed.site().domain(level), _ -> new FailureDomain()),
+                    seen);
             nodes.add(node);
             byId.put(listed.id(), node);
+            node.zone.nodes++;
             if (!node.isUsable()) continue;
             usable.add(node);
-            node.host.usableNodes++;
-            node.host.usableBytes += node.memoryBytes();
+            node.zone.usableNodes++;
+            usableBytes += node.memoryBytes();
+            node.zone.usableBytes += node.memoryBytes();
         }
 
-        directory = load(map.directoryGroup(), byId, seen);
-        for (ShardEntry entry : map.shards()) shards.add(load(entry, byId, seen));
+        directory = load(map.directoryGroup());
+        for (ShardEntry entry : map.shards()) shards.add(load(entry));
     }
 
-    private GroupModel load(ShardEntry entry, Map<Integer, NodeModel> byId, NodeObservations seen) {
+    private GroupModel load(ShardEntry entry) {
         GroupModel group = new GroupModel(entry.id());
         group.voters = seen.voters(entry);
         group.open = entry.open();
@@ -271,6 +301,7 @@ final class PlacementModel {
         group.limitBytes = entry.limitBytes();
         group.reachBytes = Math.max(group.bytes, Math.max(entry.limitBytes(), seen.limitBytes(entry)));
         group.fullness = entry.fullness();
+        group.suspended = entry.suspended();
         // R4: founders that stayed named once the group is in use could take a lost disk for a new one.
         if (!group.open) group.founders = entry.founders();
         for (int node : entry.nodes()) add(group, Objects.requireNonNull(byId.get(node)));
@@ -340,12 +371,33 @@ final class PlacementModel {
                 .sum();
     }
 
-    long usableHosts() {
-        return usable.stream().map(node -> node.host).distinct().count();
+    /** Where nodes have no zone, their racks or hosts count as zones. */
+    long usableZones() {
+        return usable.stream().map(node -> node.zone).distinct().count();
+    }
+
+    /** Members are then where they are only until the zone is back, and to even them out would break up the trios. */
+    boolean isMakingDoWithoutAZone() {
+        return usableZones() < REPLICATION_FACTOR
+                && nodes.stream().anyMatch(node -> node.zone.isDown() && !node.entry.draining());
+    }
+
+    /** Whether the node has fewer members than its memory entitles it to, so that one more would not have to leave again. */
+    boolean isShortOfMembers(NodeModel node) {
+        return (node.load() + 1.0) * usableBytes <= (double) REPLICATION_FACTOR * shards.size() * node.memoryBytes();
     }
 
     NodeModel node(int id) {
-        return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+        return Objects.requireNonNull(byId.get(id));
+    }
+
+    /** Those that should have a member, and any other listed node that still votes. */
+    List<NodeModel> membersAndVoters(GroupModel group) {
+        return Stream.concat(
+                        group.members.stream(),
+                        IntStream.of(group.voters).mapToObj(byId::get).filter(Objects::nonNull))
+                .distinct()
+                .toList();
     }
 
     GroupModel shard(int id) {
@@ -376,7 +428,7 @@ final class PlacementModel {
         if (group.id == Refs.DIRECTORY) return;
         node.outgoing.remove(group);
         node.shards.add(group);
-        node.host.members++;
+        node.zone.members++;
         if (group.members.size() == 1) node.homes++;
     }
 
@@ -387,7 +439,7 @@ final class PlacementModel {
         if (group.id == Refs.DIRECTORY) return;
         noteOutgoing(group, node);
         node.shards.remove(group);
-        node.host.members--;
+        node.zone.members--;
         if (!wasHome) return;
         node.homes--;
         if (!group.members.isEmpty()) group.home().homes++;

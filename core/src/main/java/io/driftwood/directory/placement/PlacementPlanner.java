@@ -29,6 +29,9 @@ public final class PlacementPlanner {
     /** Of a node's memory. A repair does not wait for limits to be lowered (M5), so a node can be a little too full. */
     public static final double MAX_FILL = 1.03;
 
+    /** Of a node's memory, for a repair that only lasts out an outage. Garbage needs half as much again as the live objects. */
+    private static final double MAX_STOPGAP_FILL = 2.0 / 3;
+
     private static final int MAX_NEW_SHARDS = 192;
     private static final int DIRECTORY_MEMBERS = 5;
 
@@ -65,6 +68,7 @@ public final class PlacementPlanner {
         }
         MemoryShares.assign(model, settings.shardCapBytes());
         handover.holdBack();
+        Suspensions.assign(model);
         return model.toMap();
     }
 
@@ -143,6 +147,7 @@ public final class PlacementPlanner {
         if (leaving == null) return null;
         NodeModel target = bestTarget(model, group, leaving);
         if (target != null && isWorthWaiting(group, leaving, target)) return null;
+        if (target != null && isStopgap(group, leaving, target)) target = bestStopgap(group, leaving);
         if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group);
         if (target == null) return leaving;
         model.replace(group, leaving, target);
@@ -150,17 +155,33 @@ public final class PlacementPlanner {
         return null;
     }
 
+    /** Whether the member's whole zone is down, or the repair would put two members in one. */
+    private static boolean isStopgap(GroupModel group, NodeModel leaving, NodeModel target) {
+        return leaving.liveness == Liveness.DEAD
+                && target.zone != leaving.zone
+                && (leaving.zone.isDown() || group.membersIn(target.zone) >= group.membersIn(leaving.zone));
+    }
+
+    /** A zone's worth of such repairs must leave the rest room to work, and the directory must not come to depend on one zone. */
+    private @Nullable NodeModel bestStopgap(GroupModel group, NodeModel leaving) {
+        Predicate<NodeModel> suits = group.id == Refs.DIRECTORY
+                ? node -> group.members.size() <= REPLICATION_FACTOR
+                        || 2 * (group.membersIn(node.zone) + 1) <= group.members.size()
+                : node -> node.fill(group.bytes) <= MAX_STOPGAP_FILL;
+        return best(model, group, leaving, suits.and(node -> node.canTake(group)));
+    }
+
     /**
      * Whether a node on a better host is only busy with copies; or, in a drain, has only just fallen silent. With two voters
      * on one host, a write could be confirmed on that host alone.
      */
     private boolean isWorthWaiting(GroupModel group, NodeModel leaving, NodeModel target) {
-        int sharing = group.sharingHost(target, leaving);
+        int sharing = group.sharing(target, leaving);
         return sharing > 0
                 && model.nodes.stream()
                         .filter(node -> leaving.liveness == Liveness.DEAD ? node.isUsable() : !node.isLeaving())
                         .anyMatch(node -> !group.members.contains(node)
-                                && group.sharingHost(node, leaving) < sharing
+                                && group.sharing(node, leaving) < sharing
                                 && node.hasRoomFor(group));
     }
 
@@ -173,7 +194,7 @@ public final class PlacementPlanner {
             if (steps == 0 || node.fill(0) <= 1) return;
             boolean canMove = shard.isAtRest() || shard.lacksOnly(node);
             NodeModel target = canMove && shard.bytes > 0 ? bestTarget(model, shard, node) : null;
-            if (target == null || shard.sharingHost(target, node) > shard.sharingHost(node, node)) continue;
+            if (target == null || shard.sharing(target, node) > shard.sharing(node, node)) continue;
             model.replace(shard, node, target);
             steps--;
         }
@@ -203,10 +224,17 @@ public final class PlacementPlanner {
 
     /** The best node to join the group, in a member's place or not, if any has room and is not busy with copies. */
     static @Nullable NodeModel bestTarget(PlacementModel model, GroupModel group, @Nullable NodeModel replaced) {
+        return best(model, group, replaced, node -> node.canTake(group));
+    }
+
+    /** A node that is short of members and shares other shards with these comes before an idler one, so that trios form again. */
+    static @Nullable NodeModel best(
+            PlacementModel model, GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> allowed) {
         return model.usable.stream()
-                .filter(node -> !group.members.contains(node) && node.canTake(group))
-                .min(Comparator.<NodeModel>comparingInt(node -> group.sharingHost(node, replaced))
+                .filter(node -> !group.members.contains(node) && allowed.test(node))
+                .min(Comparator.<NodeModel>comparingInt(node -> group.sharing(node, replaced))
                         .thenComparing(node -> !group.votes(node)) // It was on its way out, and has the data still.
+                        .thenComparingInt(node -> model.isShortOfMembers(node) ? -node.ties(group, replaced) : 0)
                         .thenComparingDouble(node -> node.burden(node.load() + 1))
                         .thenComparing(node -> !node.isPartnerOf(group.home())))
                 .orElse(null);
@@ -221,13 +249,13 @@ public final class PlacementPlanner {
             model.remove(directory, stuck);
     }
 
-    /** Three members on three hosts outlive any one of them, and five don't if three must share a host. */
+    /** Three members in three zones outlive any one of them, and five don't if three must share a zone. */
     private boolean suitsFullDirectory() {
-        if (model.usableHosts() < REPLICATION_FACTOR) return model.usable.size() >= DIRECTORY_MEMBERS;
+        if (model.usableZones() < REPLICATION_FACTOR) return model.usable.size() >= DIRECTORY_MEMBERS;
         int places = model.usable.stream()
-                .map(node -> node.host)
+                .map(node -> node.zone)
                 .distinct()
-                .mapToInt(host -> Math.min(host.usableNodes, DIRECTORY_MEMBERS / 2))
+                .mapToInt(zone -> Math.min(zone.usableNodes, DIRECTORY_MEMBERS / 2))
                 .sum();
         return places >= DIRECTORY_MEMBERS;
     }
@@ -237,13 +265,14 @@ public final class PlacementPlanner {
         if (!directory.isAtRest()) return;
         int size = directory.members.size();
         int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
-        boolean isCrowded = 2 * directory.mostOnOneHost() >= size && model.usableHosts() >= REPLICATION_FACTOR;
+        boolean isCrowded = 2 * directory.membersIn(directory.mostCrowded().zone) >= size
+                && model.usableZones() >= REPLICATION_FACTOR;
         // The data that a cluster is founded on may list more members than a group should have.
         if (size > DIRECTORY_MEMBERS || (size > wanted && isCrowded)) model.remove(directory, directory.mostCrowded());
         if (size >= wanted) return;
         NodeModel target = model.usable.stream()
                 .filter(node -> !directory.members.contains(node))
-                .min(Comparator.comparingInt(node -> directory.sharingHost(node, null)))
+                .min(Comparator.comparingInt(node -> directory.sharing(node, null)))
                 .orElse(null);
         if (target == null) return;
         model.add(directory, target);
@@ -314,7 +343,7 @@ public final class PlacementPlanner {
     private NodeModel bestFollower(GroupModel shard, int fairLoad) {
         return model.usable.stream()
                 .filter(node -> !shard.members.contains(node))
-                .min(Comparator.<NodeModel>comparingInt(node -> shard.sharingHost(node, null))
+                .min(Comparator.<NodeModel>comparingInt(node -> shard.sharing(node, null))
                         .thenComparing(node -> node.load() >= fairLoad)
                         .thenComparing(node -> !shard.home().isPartnerOf(node))
                         .thenComparingInt(NodeModel::load)
@@ -327,8 +356,8 @@ public final class PlacementPlanner {
         return node.shards.stream().filter(shard -> (shard.id - id) % settings.shardsPerNode() == 0);
     }
 
-    /** Room left on the node's host. Filling the emptiest hosts first leaves the last trio three hosts to be on. */
+    /** Room left in the node's zone. Filling the emptiest zones first leaves the last trio three zones to be in. */
     private static int spare(NodeModel node, int fairLoad) {
-        return node.host.usableNodes * fairLoad - node.host.members;
+        return node.zone.usableNodes * fairLoad - node.zone.members;
     }
 }

@@ -17,15 +17,13 @@ import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Slowness;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -87,7 +85,7 @@ final class ProblemList {
         groups.forEach(this::ofMembers);
         ofStranded(nodes);
         nodes.forEach(this::ofOverfull);
-        ofHosts(groups, nodes);
+        SiteProblems.problems(map).forEach(this::add);
     }
 
     /** For a node that is not the coordinator, and so has no {@link RoomDiagnosis}. */
@@ -154,7 +152,20 @@ final class ProblemList {
             add(StatusFormat.capital(name) + " " + report.diskProblem());
         } else if (node.disk().isRunningOut() && liveness.isHeard(node.id())) {
             add("The disk of " + name + " is running out" + aboutDisk(node.disk()));
+        } else if (map.isSlow(node.id())) {
+            add(StatusFormat.capital(name)
+                    + " is much slower than its peers, so other nodes lead and relay in its place until it has kept up for a while. "
+                    + aboutSlow(Objects.requireNonNull(map.node(node.id())).slowness()));
         }
+    }
+
+    private static String aboutSlow(Slowness cause) {
+        return switch (cause) {
+            case PROCESSOR -> "Its timers fire late: look for a CPU quota, swapping or a busy neighbour.";
+            case DISK -> "Its syncs take long: see to its disk.";
+            case NETWORK -> "Its messages take long: see to its network.";
+            case NONE -> "";
+        };
     }
 
     private static String aboutDisk(DiskStats disk) {
@@ -205,7 +216,10 @@ final class ProblemList {
         int copies = group.members().size() - doubtful.size();
         if (copies >= REPLICATION_FACTOR) return;
         String others = doubtful.stream()
-                .map(member -> "node " + member.node() + describe(member.state()))
+                .map(member -> "node " + member.node()
+                        + (entry.suspends(member.node()) && liveness.isHeard(member.node())
+                                ? " is left out for now"
+                                : describe(member.state())))
                 .collect(Collectors.joining(", "));
         add("Only " + copies + " of 3 copies of " + StatusFormat.group(group.id()) + " are known to be in service"
                 + (others.isEmpty() ? "." : ": " + others + "."));
@@ -256,39 +270,5 @@ final class ProblemList {
             add("Node " + node.id() + " holds " + 100 * bytes / Math.max(1, node.memoryLimitBytes())
                     + "% of its memory, so its shards take no new objects. It gives up members to any node that has room"
                     + " for them. If this lasts, give it more memory.");
-    }
-
-    private void ofDirectorysHosts(Map<Integer, String> hostOf) {
-        Map<String, List<Integer>> byHost = new TreeMap<>();
-        for (int node : map.directory())
-            byHost.computeIfAbsent(hostOf.get(node), _ -> new ArrayList<>()).add(node);
-        byHost.forEach((host, members) -> {
-            if (members.size() > 1 && 2 * members.size() >= map.directory().length)
-                add("The directory would have no majority without " + StatusFormat.nodes(members)
-                        + ", which share the host " + host + ".");
-        });
-    }
-
-    private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {
-        Map<Integer, String> hostOf = new HashMap<>();
-        for (ClusterStatus.Node node : nodes) hostOf.put(node.id(), node.host());
-        int[] sharing = groups.stream()
-                .filter(group -> group.id() != 0)
-                .filter(group -> Arrays.stream(group.nodes())
-                                .mapToObj(hostOf::get)
-                                .distinct()
-                                .count()
-                        < group.nodes().length)
-                .mapToInt(ClusterStatus.Group::id)
-                .toArray();
-        long hosts = nodes.stream()
-                .filter(node -> node.state() != NodeState.DRAINING && node.state() != NodeState.DRAINED)
-                .map(ClusterStatus.Node::host)
-                .distinct()
-                .count();
-        if (hosts >= REPLICATION_FACTOR) ofDirectorysHosts(hostOf);
-        if (sharing.length == 0) return;
-        add("Members share a host in " + StatusFormat.list("shard", sharing) + ", so losing that host could lose data."
-                + (hosts < REPLICATION_FACTOR ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
     }
 }

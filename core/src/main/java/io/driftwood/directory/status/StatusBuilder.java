@@ -58,7 +58,8 @@ public final class StatusBuilder {
                 ready,
                 settled,
                 problems.list(),
-                Stream.concat(collection.notices().stream(), HostWarnings.notices(nodes).stream())
+                Stream.of(collection.notices(), HostWarnings.notices(nodes), SiteProblems.notices(map))
+                        .flatMap(List::stream)
                         .toList(),
                 snapshot.shortages(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
@@ -135,7 +136,7 @@ public final class StatusBuilder {
     private boolean isEveryShardAtRest(List<ClusterStatus.Group> shards) {
         for (int i = 0; i < shards.size(); i++) {
             ClusterStatus.Group shard = shards.get(i);
-            if (shard.leader() != shard.nodes()[0]
+            if ((shard.leader() != shard.nodes()[0] && !map.isSlow(shard.nodes()[0]))
                     || !isAtRest(shard, map.shards().get(i))) return false;
         }
         return true;
@@ -159,13 +160,25 @@ public final class StatusBuilder {
                 state,
                 report != null
                         ? report
-                        : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, DiskStats.NONE, "", List.of(), List.of()));
+                        : new NodeReport(
+                                node,
+                                0,
+                                0,
+                                0,
+                                ProcessStats.NONE,
+                                DiskStats.NONE,
+                                "",
+                                List.of(),
+                                List.of(),
+                                NodeReport.Delays.NONE));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {
         return new ClusterStatus.Node(
                 node.id(),
                 node.address(),
+                node.site().zone(),
+                node.site().rack(),
                 node.host(),
                 state,
                 NANOSECONDS.toMillis(liveness.silentNs(node.id())),

@@ -45,7 +45,7 @@ public final class StatusFormat {
         return bytes < 10L << 30 ? (bytes >> 20) + " MiB" : (bytes >> 30) + " GiB";
     }
 
-    static String duration(long ms) {
+    public static String duration(long ms) {
         return ms < 120_000 ? ms / 1000 + " s" : ms / 60_000 + " min";
     }
 }

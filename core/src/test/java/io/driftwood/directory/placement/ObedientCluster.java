@@ -8,6 +8,7 @@ import io.driftwood.directory.NodeObservations;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Site;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,8 @@ final class ObedientCluster implements NodeObservations {
     DirectorySettings settings = DirectorySettings.DEFAULT;
     ClusterMap map = new ClusterMap(1, 1, List.of(), new int[] {1, 2, 3}, List.of(), 0);
     IntFunction<String> hosts = node -> "h" + node;
+    IntFunction<String> racks = _ -> "";
+    IntFunction<String> zones = _ -> "";
     long memory = 6L << 30;
     int copies;
     int plans;
@@ -44,7 +47,7 @@ final class ObedientCluster implements NodeObservations {
         List<NodeEntry> nodes = new ArrayList<>(map.nodes());
         for (int i = 0; i < count; i++) {
             int id = nodes.size() + 1;
-            nodes.add(new NodeEntry(id, "n" + id, hosts.apply(id), memory, false));
+            nodes.add(new NodeEntry(id, "n" + id, new Site(zones.apply(id), racks.apply(id), hosts.apply(id)), memory));
         }
         map = map.withNodes(nodes, nodes.size());
         return this;
@@ -74,7 +77,8 @@ final class ObedientCluster implements NodeObservations {
                                     0,
                                     0,
                                     new long[0],
-                                    shard.fullness()))
+                                    shard.fullness(),
+                                    shard.suspended()))
                             .toList(),
                     next.highestShard());
         }

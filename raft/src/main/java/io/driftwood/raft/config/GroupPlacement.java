@@ -14,12 +14,26 @@ import org.jspecify.annotations.Nullable;
  * @param epoch raised by the directory when the group is to go on from its last possible member
  * @param heir the node of that member, without which the epoch can't begin; or 0 if there is none
  * @param founders the processes that may start the group empty. Name them until it has a leader, and never afterwards.
+ * @param suspended the nodes to leave out of the configuration for now, in the order in which to drop them. They keep their copies (R9)
+ * @param slow the nodes that should lead only if no other can
  */
-public record GroupPlacement(List<Integer> nodes, int epoch, int heir, List<Identity> founders) {
+public record GroupPlacement(
+        List<Integer> nodes,
+        int epoch,
+        int heir,
+        List<Identity> founders,
+        List<Integer> suspended,
+        List<Integer> slow) {
 
     public GroupPlacement {
         nodes = List.copyOf(nodes);
         founders = List.copyOf(founders);
+        suspended = List.copyOf(suspended);
+        slow = List.copyOf(slow);
+    }
+
+    public GroupPlacement(List<Integer> nodes, int epoch, int heir, List<Identity> founders) {
+        this(nodes, epoch, heir, founders, List.of(), List.of());
     }
 
     public GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {
@@ -38,6 +52,7 @@ public record GroupPlacement(List<Integer> nodes, int epoch, int heir, List<Iden
         return founders.size() == 1;
     }
 
+    /** Members pass it on only to find each other in a recovery, so it leaves out what only a leader acts on. */
     public void write(Writer out) {
         out.list(nodes, (node, to) -> to.i32(node)).i32(epoch).i32(heir).list(founders, Identity::write);
     }

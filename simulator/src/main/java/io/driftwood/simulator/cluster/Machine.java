@@ -18,6 +18,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageException;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +109,7 @@ public final class Machine {
         return new NodeSettings(
                 Cluster.NAME,
                 host.address(),
-                host.toString(),
+                Site.ofHost(host.toString()),
                 cluster.seeds(),
                 tuning.memoryLimitBytes(),
                 tuning.directory(),

@@ -1,0 +1,108 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.NodeReport;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.DiskWrites;
+import io.driftwood.wire.Slowness;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the nodes that are much slower than their peers, though never silent for long enough to lose an election.
+ *
+ * <ol>
+ *   <li>Each heartbeat says how late the node's timers fired, how long its syncs took, and how long the coordinator took to answer.
+ *   <li>A node is an outlier while one of those is long, and several times the median of all nodes. So when most are slow, none is.
+ *   <li>It is marked slow once it has been an outlier for {@link #MARK_HEARTBEATS} more than it has not. One pause is not enough.
+ *   <li>The mark goes in the same way, but more slowly, and twice as slowly each time. A node that is only slow while it leads would
+ *       otherwise be given the lead and lose it for ever.
+ * </ol>
+ */
+final class SlowNodes {
+    private static final long MIN_SLOW_NS = 20_000_000;
+    private static final int MIN_TIMES_MEDIAN = 5;
+    private static final int MARK_HEARTBEATS = 40;
+    private static final int UNMARK_HEARTBEATS = 120;
+    private static final int MAX_DOUBLINGS = 6;
+
+    /** A slow processor makes everything else look slow, so it comes first. */
+    private static final List<Slowness> CAUSES = List.of(Slowness.PROCESSOR, Slowness.DISK, Slowness.NETWORK);
+
+    private static final class History {
+        final Map<Slowness, Long> delaysNs = new EnumMap<>(Slowness.class);
+
+        @Nullable
+        NodeReport last;
+
+        /** In how many more reviews it has contradicted the map than agreed with it. */
+        int contrary;
+
+        int marks;
+
+        long delayNs(Slowness cause) {
+            return delaysNs.getOrDefault(cause, 0L);
+        }
+    }
+
+    private final Map<Integer, History> nodes = new HashMap<>();
+
+    void heard(NodeReport report) {
+        History node = nodes.computeIfAbsent(report.node().id(), _ -> new History());
+        DiskWrites now = report.process().diskWrites();
+        boolean isSameProcess = node.last != null && node.last.incarnation() == report.incarnation();
+        DiskWrites before =
+                isSameProcess ? Objects.requireNonNull(node.last).process().diskWrites() : DiskWrites.NONE;
+        node.last = report;
+        node.delaysNs.put(Slowness.PROCESSOR, report.delays().timerNs());
+        node.delaysNs.put(Slowness.NETWORK, report.delays().roundTripNs());
+        // An idle disk's last sync says less and less about its next.
+        long syncs = now.syncs() - before.syncs();
+        node.delaysNs.put(
+                Slowness.DISK,
+                syncs > 0 ? (now.syncNs() - before.syncNs()) / syncs : node.delayNs(Slowness.DISK) * 3 / 4);
+    }
+
+    /** Call it once in each heartbeat. Returns the nodes whose marks are to change. */
+    Map<Integer, Slowness> review(ClusterMap map, IntPredicate isHeard) {
+        nodes.keySet().removeIf(id -> map.node(id) == null);
+        List<NodeEntry> heard = map.nodes().stream()
+                .filter(node -> isHeard.test(node.id()) && nodes.containsKey(node.id()))
+                .toList();
+        Map<Integer, Slowness> outliers = new HashMap<>();
+        for (Slowness cause : CAUSES) {
+            long[] sorted = heard.stream()
+                    .mapToLong(node -> history(node).delayNs(cause))
+                    .sorted()
+                    .toArray();
+            for (NodeEntry node : heard)
+                if (history(node).delayNs(cause) >= Math.max(MIN_SLOW_NS, MIN_TIMES_MEDIAN * sorted[sorted.length / 2]))
+                    outliers.putIfAbsent(node.id(), cause);
+        }
+        Map<Integer, Slowness> changes = new HashMap<>();
+        for (NodeEntry node : heard) {
+            Slowness found = outliers.getOrDefault(node.id(), Slowness.NONE);
+            if (hasLasted(history(node), node.isSlow(), found != Slowness.NONE)) changes.put(node.id(), found);
+        }
+        return changes;
+    }
+
+    private boolean hasLasted(History node, boolean isMarked, boolean isOutlier) {
+        node.contrary = Math.max(0, node.contrary + (isMarked == isOutlier ? -1 : 1));
+        long heartbeats =
+                isMarked ? (long) UNMARK_HEARTBEATS << Math.clamp(node.marks - 1, 0, MAX_DOUBLINGS) : MARK_HEARTBEATS;
+        if (node.contrary < heartbeats) return false;
+        node.contrary = 0;
+        if (!isMarked) node.marks++;
+        return true;
+    }
+
+    private History history(NodeEntry node) {
+        return Objects.requireNonNull(nodes.get(node.id()));
+    }
+}

@@ -1,0 +1,123 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.DirectoryState;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.directory.NodeSelector;
+import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Says whether nodes may stop. Each answer is why not, or empty. It waits until every node has reported since the question came, or
+ * is absent, since a node that was stopped a moment ago still looks well.
+ */
+public final class StopChecks {
+    private static final int MAX_WAITING = 4096;
+    private static final int MAX_ANSWERS_PER_TICK = 64;
+    private static final int MAX_GROUPS_NAMED = 8;
+
+    private record Question(long askedNs, Runnable answer) {}
+
+    private final DirectoryState state;
+    private final NodeLiveness liveness;
+    private final LongSupplier clockNs;
+    private final ArrayDeque<Question> waiting = new ArrayDeque<>();
+
+    StopChecks(DirectoryState state, NodeLiveness liveness, LongSupplier clockNs) {
+        this.state = state;
+        this.liveness = liveness;
+        this.clockNs = clockNs;
+    }
+
+    /** Whether every group would go on serving if all these nodes stopped now. Anyone may ask, so it gets half of the queue. */
+    public void askIfSafe(NodeSelector selector, Consumer<String> answer) {
+        if (waiting.size() < MAX_WAITING / 2) enqueue(() -> answer.accept(whyUnsafe(selector)));
+    }
+
+    /** R9. The node will stop in any case. This says whether its groups have yet dropped the members that its restart would wait for. */
+    public void announceStop(int node, long incarnation, Consumer<String> answer) {
+        liveness.noteStopping(node, incarnation);
+        if (waiting.size() < MAX_WAITING)
+            enqueue(() -> answer.accept(name(
+                    group -> group.isOn(node) && hasYetToDrop(group), "An absent member has yet to be dropped from ")));
+    }
+
+    private void enqueue(Runnable answer) {
+        waiting.add(new Question(clockNs.getAsLong(), answer));
+    }
+
+    void tick() {
+        if (waiting.isEmpty()) return;
+        long stalestNs = state.map().nodes().stream()
+                .filter(node -> !liveness.isAbsent(node.id()))
+                .mapToLong(node -> liveness.report(node.id()) == null ? Long.MAX_VALUE : liveness.silentNs(node.id()))
+                .max()
+                .orElse(0);
+        for (int left = MAX_ANSWERS_PER_TICK; left > 0 && !waiting.isEmpty(); left--) {
+            if (clockNs.getAsLong() - waiting.element().askedNs <= stalestNs) return;
+            waiting.remove().answer.run();
+        }
+    }
+
+    private String whyUnsafe(NodeSelector selector) {
+        List<Integer> stopping = selector.in(state.map());
+        if (stopping.isEmpty()) return selector.whyEmpty();
+        return name(
+                group -> !outlives(group, stopping),
+                "Without " + selector + ", too few members would be in service in ");
+    }
+
+    private boolean outlives(ShardEntry group, List<Integer> stopping) {
+        MemberReport leader = liveness.leader(group);
+        if (leader == null) return stopping.stream().noneMatch(node -> group.isOn(node) && !liveness.isAbsent(node));
+        List<Integer> voters = leader.status().voters();
+        // A move that is under way may end at any moment, so the voters that it will leave must do too.
+        List<Integer> placed = IntStream.of(group.nodes())
+                .filter(node -> !group.suspends(node))
+                .boxed()
+                .toList();
+        return keepsMajority(group, voters, stopping) && keepsMajority(group, placed, stopping);
+    }
+
+    private boolean keepsMajority(ShardEntry group, List<Integer> voters, List<Integer> stopping) {
+        if (voters.stream().noneMatch(stopping::contains)) return true;
+        long serving = liveness.members(group.id()).stream()
+                .filter(member -> member.status().caughtUp())
+                .map(MemberReport::node)
+                .filter(node -> voters.contains(node) && !stopping.contains(node))
+                .filter(node -> liveness.stateOf(node) == Liveness.UP && !liveness.isStopping(node))
+                .count();
+        return 2 * serving > voters.size();
+    }
+
+    private boolean hasYetToDrop(ShardEntry group) {
+        MemberReport leader = liveness.leader(group);
+        // The stopping node may be between handing the lead over and its successor's first report.
+        List<Integer> members = leader == null
+                ? IntStream.of(group.nodes()).boxed().toList()
+                : leader.status().members();
+        long present = members.stream().filter(node -> !liveness.isAbsent(node)).count();
+        if (present < 2) return false;
+        return members.stream().anyMatch(group::suspends)
+                || (present < members.size() && 2 * (present - 1) <= members.size());
+    }
+
+    private String name(Predicate<ShardEntry> which, String opening) {
+        List<ShardEntry> groups =
+                state.map().groups().filter(ShardEntry::open).filter(which).toList();
+        if (groups.isEmpty()) return "";
+        String more = groups.size() > MAX_GROUPS_NAMED ? " and " + (groups.size() - MAX_GROUPS_NAMED) + " more." : ".";
+        return groups.stream()
+                .limit(MAX_GROUPS_NAMED)
+                .map(group -> StatusFormat.group(group.id()))
+                .collect(Collectors.joining(", ", opening, more));
+    }
+}

@@ -1,0 +1,258 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.NodeSelector;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Site;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Six nodes, of which n1 and n4 are zone 1, n2 and n5 zone 2, and n3 and n6 zone 0. */
+class ZoneOutageTest {
+    private static final int NODES = 6;
+
+    private static TestCluster cluster(long seed) {
+        TestCluster cluster = new TestCluster(seed);
+        cluster.settings = DirectorySettings.DEFAULT;
+        for (int n = 1; n <= NODES; n++) start(cluster, n);
+        assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
+        return cluster;
+    }
+
+    private static void start(TestCluster cluster, int... nodes) {
+        for (int n : nodes)
+            cluster.start(TestCluster.NAME, "n" + n, TestCluster.SEEDS, new Site("z" + n % 3, "", "host-" + n));
+    }
+
+    private static int[] zone(int zone) {
+        return IntStream.rangeClosed(1, NODES).filter(n -> n % 3 == zone).toArray();
+    }
+
+    private static void kill(TestCluster cluster, int... nodes) {
+        for (int n : nodes) cluster.kill("n" + n);
+    }
+
+    /** Each ends in the instant that it says it may. */
+    private static void stop(TestCluster cluster, int... nodes) {
+        List<Integer> cleared = new ArrayList<>();
+        for (int n : nodes)
+            cluster.process("n" + n).schedule(0, () -> cluster.node("n" + n).stopGracefully(() -> cleared.add(n)));
+        for (int stopped = 0, ms = 0; stopped < nodes.length; ms++) {
+            assertTrue(ms < 5000, "it gave up waiting");
+            cluster.run(MS);
+            assertNoZoneHasAMajority(cluster);
+            while (stopped < cleared.size()) kill(cluster, cleared.get(stopped++));
+        }
+    }
+
+    private static void assertNoZoneHasAMajority(TestCluster cluster) {
+        for (ServerNode node : cluster.nodes()) {
+            for (MemberStatus member : node.members()) {
+                List<String> zones = member.voters().stream()
+                        .map(voter -> Objects.requireNonNull(node.map().node(voter))
+                                .site()
+                                .zone())
+                        .toList();
+                for (String zone : zones)
+                    assertTrue(2 * Collections.frequency(zones, zone) <= zones.size(), member::toString);
+            }
+        }
+    }
+
+    private static boolean isEveryGroupLed(TestCluster cluster) {
+        return map(cluster)
+                .groups()
+                .allMatch(group -> cluster.nodes().stream()
+                        .map(node -> node.group(group.id()))
+                        .anyMatch(member -> member != null && member.isLeading()));
+    }
+
+    private static void awaitService(TestCluster cluster) {
+        cluster.run(6000 * MS);
+        assertTrue(
+                isEveryGroupLed(cluster),
+                () -> cluster.nodes().stream()
+                        .map(node -> "\n" + node.health())
+                        .toList()
+                        .toString());
+    }
+
+    private static ClusterMap map(TestCluster cluster) {
+        return cluster.nodes().getFirst().map();
+    }
+
+    private static String whyNotStop(TestCluster cluster, String nodes) {
+        TestCluster.Answer answer = cluster.command(AdminCommand.SAFE_TO_STOP, nodes);
+        assertTrue(answer.ok(), answer.text());
+        return answer.text();
+    }
+
+    private static List<String> placement(TestCluster cluster) {
+        return map(cluster)
+                .groups()
+                .map(group ->
+                        Arrays.toString(IntStream.of(group.nodes()).sorted().toArray()))
+                .toList();
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileAZoneIsDownEachOtherNodeCanRestart(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            kill(cluster, zone(seed % 3));
+            cluster.run(seed % 2 * 3000L * MS);
+            for (int i = 0; i < NODES; i++) {
+                int n = (i + seed / 2) % NODES + 1;
+                if (n % 3 == seed % 3) continue;
+                stop(cluster, n);
+                cluster.run(cluster.random.nextLong(3000 * MS));
+                start(cluster, n);
+                awaitService(cluster);
+            }
+            start(cluster, zone(seed % 3));
+            assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
+            assertTrue(map(cluster).groups().allMatch(group -> group.suspended().length == 0));
+        }
+    }
+
+    @Test
+    void afterTheGracePeriodAnotherNodeCanCrashToo() {
+        try (TestCluster cluster = cluster(1)) {
+            assertTrue(
+                    cluster.command(AdminCommand.MAINTENANCE, "600000 zone z1").ok());
+            kill(cluster, zone(1));
+            cluster.run(35_000 * MS);
+            for (int n : new int[] {2, 3, 5, 6}) {
+                kill(cluster, n);
+                start(cluster, n);
+                awaitService(cluster);
+            }
+        }
+    }
+
+    @Test
+    void aMemberThatWasOnlyPausedStandsInForOneThatDies() {
+        try (TestCluster cluster = cluster(1)) {
+            for (int n : zone(1)) cluster.pause("n" + n, 15_000 * MS);
+            cluster.run(14_000 * MS);
+            kill(cluster, zone(2));
+            awaitService(cluster);
+        }
+    }
+
+    @Test
+    void theZonesRollInThreeStepsWithNothingCopied() {
+        try (TestCluster cluster = cluster(1)) {
+            List<String> before = placement(cluster);
+            for (int zone = 0; zone < 3; zone++) {
+                String name = "zone z" + zone;
+                cluster.await(name, () -> whyNotStop(cluster, name).isEmpty());
+                assertTrue(cluster.command(AdminCommand.MAINTENANCE, "90000 " + name)
+                        .ok());
+                stop(cluster, zone(zone));
+                assertTrue(whyNotStop(cluster, "zone z" + (zone + 1) % 3).contains("too few members"));
+                for (int second = 0; second < 60; second++) {
+                    cluster.run(1000 * MS);
+                    assertTrue(isEveryGroupLed(cluster));
+                }
+                start(cluster, zone(zone));
+            }
+            cluster.awaitSettled(NODES);
+            assertEquals(before, placement(cluster));
+        }
+    }
+
+    @Test
+    void aNodeThatDiedAMomentAgoMakesItsPartnersUnsafeToStop() {
+        try (TestCluster cluster = cluster(1)) {
+            String asked = cluster.coordinator();
+            int other = Integer.parseInt(asked.substring(1)) % 3 + 1;
+            kill(cluster, zone(other % 3));
+            List<String> answers = new ArrayList<>();
+            for (ServerNode node : cluster.nodes()) node.askIfSafeToStop(null, answers::add);
+            cluster.await("answers", () -> answers.size() == 4);
+            for (String answer : answers) assertTrue(answer.contains("too few members"), answer);
+            cluster.node(asked).askIfSafeToStop(new NodeSelector("zone", "z" + other % 3), answers::add);
+            cluster.await("an answer", () -> answers.size() == 5);
+            assertEquals("", answers.getLast());
+        }
+    }
+
+    @Test
+    void repairBeginsWhenTheMaintenanceRunsOutThoughTheCoordinatorChanges() {
+        try (TestCluster cluster = cluster(1)) {
+            String victim = cluster.coordinator();
+            int id = cluster.node(victim).id();
+            assertTrue(cluster.command(AdminCommand.MAINTENANCE, "200000 node " + victim)
+                    .ok());
+            cluster.run(70_000 * MS);
+            cluster.kill(victim);
+            cluster.run(125_000 * MS);
+            ClusterStatus status = cluster.status();
+            assertTrue(
+                    status.notices().toString().contains("For maintenance, the repair of node " + id),
+                    status.notices().toString());
+            assertEquals(
+                    3,
+                    map(cluster).shards().stream()
+                            .filter(shard -> shard.isOn(id))
+                            .count());
+            cluster.run(25_000 * MS);
+            assertEquals(
+                    List.of(),
+                    map(cluster).shards().stream()
+                            .filter(shard -> shard.isOn(id))
+                            .map(ShardEntry::id)
+                            .toList());
+        }
+    }
+
+    @Test
+    void aLabelThatNoNodeHasIsRefused() {
+        try (TestCluster cluster = cluster(1)) {
+            for (String nodes : List.of("zone z9", "rack", "node 77", "region z1", "")) {
+                assertFalse(cluster.command(AdminCommand.SAFE_TO_STOP, nodes).ok(), nodes);
+                assertFalse(
+                        cluster.command(AdminCommand.MAINTENANCE, "1000 " + nodes)
+                                .ok(),
+                        nodes);
+            }
+            assertFalse(cluster.command(AdminCommand.MAINTENANCE, "").ok());
+        }
+    }
+
+    @Test
+    void aNodeIsUnhealthyWhileItsGroupCannotGoOnByItself() {
+        try (TestCluster cluster = cluster(1)) {
+            kill(cluster, 1, 4, 2, 5);
+            start(cluster, 2, 5);
+            cluster.run(10_000 * MS);
+            assertTrue(cluster.node("n3").health().healthy());
+            cluster.run(25_000 * MS);
+            assertFalse(cluster.node("n3").health().healthy());
+            start(cluster, 1, 4);
+            cluster.awaitSettled(NODES);
+            assertTrue(cluster.node("n3").health().healthy());
+        }
+    }
+}
