@@ -10,6 +10,6 @@
 
 **Fix.** The same.
 
-**Tests.** `BeforeImageCostTest`.
+**Tests.** `LargeObjectWritesTest`.
 
 **Cost.** The same.

@@ -11,6 +11,6 @@ it was a participant.
 
 **Fix.** They count towards the frame's share of the turn, and the locked bytes, and no longer towards the request's rewrites.
 
-**Tests.** `BeforeImageCostTest.aParticipantSetsALongInManyPages`.
+**Tests.** `LargeObjectWritesTest.aParticipantSetsALongInManyPages`.
 
 **Cost.** One prepare can now copy 8 MiB in a turn, where it was 4.

@@ -18,7 +18,7 @@ and the copy, whenever it is taken, has it or comes after that. What the copy ha
 
 `KeptRefs` finds runs, not single references. [An image that is shuffled](shuffled-wide-object.md) still counts as wholly replaced.
 
-**Tests.** `BeforeImageCostTest.soDoThoseThatDropTheFirst` and the two after it, and `ShiftedEdgesTest`. `ShiftsUnderTracesTest` shifts an object under both traces, with
+**Tests.** `LargeObjectWritesTest.soDoThoseThatDropTheFirst` and the two after it, and `ShiftedEdgesTest`. `ShiftsUnderTracesTest` shifts an object under both traces, with
 transactions and failovers, and fails in all its 60 cases if the scan reads the object in place. So does `RewrittenEdgesTest`, which is unchanged.
 On three processes with 3 million objects and about 19 shifts a second, 19 of 22 cycles were completed before the fix, and 36 of 37 after it, once each. One may have been under way at the end.
 

@@ -19,7 +19,7 @@ The wait is for each program, and has a bound, so that a shard which is down hol
 Nor is anybody held back for what a migration or a local collection cuts. A wait with no bound would end calls as unknown. An exact set of the queue's references would mend only shuffles, and would lengthen
 [a pause that is too long already](wide-barrier.md). Neither was built.
 
-**Tests.** `FloodedSatbQueueTest`. Two of its tests fail without the fix, and the one with a dozen writers is expected to fail. It replaces `BeforeImageCostTest.andWritesThatReverseTheFields`, whose writer could not
+**Tests.** `FloodedSatbQueueTest`. Two of its tests fail without the fix, and the one with a dozen writers is expected to fail. It replaces `LargeObjectWritesTest.andWritesThatReverseTheFields`, whose writer could not
 send a frame again, and whose marks were never answered: to give that cycle up is G7.
 
 On three processes with 2.4 million objects, two programs each shuffled an object of 200,000 references as fast as they could for 40 s, while cycles were asked for. Once each, on three cores:

@@ -13,7 +13,7 @@ only if it becomes narrow.
 **Fix.** While it stays wide, its fields are compared. That changes what an entry does, so new entries carry a flag, and those of disk
 version 4 are replayed as they were. [A shift of all its fields](shifted-wide-object.md) still counted as cutting them, and was mended later.
 
-**Tests.** `BeforeImageCostTest.soDoThoseThatDropTheLastField` and `butNotInALogOfVersion4`. `RewrittenEdgesTest`, unchanged. In one run of the tester's
+**Tests.** `LargeObjectWritesTest.soDoThoseThatDropTheLastField` and `butNotInALogOfVersion4`. `RewrittenEdgesTest`, unchanged. In one run of the tester's
 script every cycle that began was completed. In one on the old code 2 of about 22 were, which the script passes too.
 
 **Cost.** Format: a flag in each entry's first byte, within disk version 5.

@@ -94,7 +94,7 @@ public final class ObjectText {
             case ObjectLayout.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
             case ObjectLayout.CELL -> "a cell of a channel (next cell, message; its attempt and its type)";
             case ObjectLayout.MESSAGE -> "a message in a channel,";
-            case ObjectLayout.BEFORE_IMAGE -> "a transaction's copy of an object as it was,";
+            case ObjectLayout.BEFORE_IMAGE -> "a migration's copy of an object as it was,";
             default -> "an object of type " + Table.printable(types.name(type)) + ",";
         };
     }

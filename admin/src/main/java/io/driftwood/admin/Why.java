@@ -197,7 +197,8 @@ public final class Why {
                         switch (referrer.type()) {
                             case ObjectLayout.FORWARDER -> "which has migrated to";
                             case ObjectLayout.BEFORE_IMAGE ->
-                                "a locked object as it was, whose reference " + referrer.field() + " is";
+                                "an object as it was when its migration was called off, whose reference "
+                                        + referrer.field() + " is";
                             case ObjectLayout.CHANNEL -> "a channel, whose queue has";
                             case ObjectLayout.MESSAGE ->
                                 "a queued message, whose reference " + referrer.field() + " is";

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.transactions.NewObjects;
 import io.driftwood.client.internal.watches.ReadSet;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
@@ -38,8 +39,9 @@ public final class Transaction {
     private final TransactionLeases leases;
     private final List<Access> reads = new ArrayList<>(2);
     private final WriteSet writes = new WriteSet();
-    /** By name, as the owner's {@link HandleOwner#created} is. An image is empty until it is defined. */
-    private final List<ChangeSet.NewObject> created = new ArrayList<>();
+    /** By name, as the owner's {@link HandleOwner#created} is. */
+    private NewObjects created = NewObjects.NONE;
+
     /** The new objects whose images no view shares, and so can be written in place. */
     private final BitSet unshown = new BitSet(0);
     /** Handles of other scopes that it names. */
@@ -88,7 +90,7 @@ public final class Transaction {
     public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
         checkRunning();
         unshown.clear();
-        Changes soFar = new Changes(writes.all.size(), List.copyOf(created));
+        Changes soFar = new Changes(writes.all.size(), created.copy());
         return soFar::readAsync;
     }
 
@@ -197,9 +199,9 @@ public final class Transaction {
     /** The first so many writes, and the new objects as they then were. */
     private final class Changes implements OwnChanges.Source {
         private final int writeCount;
-        private final List<ChangeSet.NewObject> newObjects;
+        private final NewObjects newObjects;
 
-        Changes(int writeCount, List<ChangeSet.NewObject> newObjects) {
+        Changes(int writeCount, NewObjects newObjects) {
             this.writeCount = writeCount;
             this.newObjects = newObjects;
         }
@@ -215,9 +217,7 @@ public final class Transaction {
         /** One that had yet to be defined has no earlier state to show. */
         private byte[] newImage(long name) {
             int slot = Refs.slot(name);
-            boolean wasDefined =
-                    slot < newObjects.size() && newObjects.get(slot).image().length > 0;
-            return wasDefined ? newObjects.get(slot).image() : image(owner.handle(name));
+            return newObjects.isDefined(slot) ? newObjects.image(slot) : image(owner.handle(name));
         }
 
         @Override
@@ -263,17 +263,18 @@ public final class Transaction {
 
     private synchronized Ref declare(@Nullable Where place) {
         checkRunning();
-        if (created.size() == Limit.NEW_OBJECTS.max()) throw new BadArgumentException(Limit.NEW_OBJECTS.reached());
-        created.add(new ChangeSet.NewObject(place, ClientCall.NO_BYTES));
+        if (created.count() == Limit.NEW_OBJECTS.max()) throw new BadArgumentException(Limit.NEW_OBJECTS.reached());
+        if (created == NewObjects.NONE) created = new NewObjects(8);
+        created.declare(place);
         return owner.declare();
     }
 
     /** Gives a declared object its fields. Until the commit, its handle works only in this transaction. */
     public synchronized Ref define(Ref declared, Draft fields) {
         checkRunning();
-        if (!isNew(declared) || created.get(Refs.slot(declared.id)).image().length > 0)
+        if (!isNew(declared) || created.isDefined(Refs.slot(declared.id)))
             throw new BadArgumentException("the handle was not declared by this attempt, or is defined already");
-        return defineOrForget(declared, fields, created.size());
+        return defineOrForget(declared, fields, created.count());
     }
 
     /** If it fails, only so many new objects are left: a body may catch the error, and go on. */
@@ -283,7 +284,7 @@ public final class Transaction {
             setImage(declared, whole.toImage(this::idOf));
             return declared;
         } catch (RuntimeException refused) {
-            created.subList(kept, created.size()).clear();
+            created.forgetFrom(kept);
             owner.forgetDeclaredFrom(kept);
             throw refused;
         }
@@ -291,13 +292,13 @@ public final class Transaction {
 
     /** Makes an object. Until the commit, its handle works only in this transaction. */
     public synchronized Ref create(Place place, Draft fields) {
-        int kept = created.size();
+        int kept = created.count();
         return defineOrForget(declare(place), fields, kept);
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
     public synchronized Ref create(Draft fields) {
-        int kept = created.size();
+        int kept = created.count();
         return defineOrForget(declare(), fields, kept);
     }
 
@@ -523,14 +524,14 @@ public final class Transaction {
     }
 
     private byte[] image(Ref object) {
-        byte[] image = created.get(Refs.slot(object.id)).image();
-        if (image.length == 0) throw new BadArgumentException("the object has been declared, but not yet defined");
-        return image;
+        int name = Refs.slot(object.id);
+        if (!created.isDefined(name))
+            throw new BadArgumentException("the object has been declared, but not yet defined");
+        return created.image(name);
     }
 
     private void setImage(Ref object, byte[] image) {
-        int name = Refs.slot(object.id);
-        created.set(name, new ChangeSet.NewObject(created.get(name).place(), image));
+        created.setImage(Refs.slot(object.id), image);
     }
 
     /** An id, or the name of a new object. */
@@ -556,23 +557,21 @@ public final class Transaction {
         ended = true;
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
         else if (received != null) spansInstants |= reads.addAll(received.giveUp());
-        if (keepsChanges && (!writes.all.isEmpty() || !created.isEmpty())) {
+        if (keepsChanges && (!writes.all.isEmpty() || created.count() > 0)) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
-            for (ChangeSet.NewObject object : created) {
-                if (object.image().length == 0)
-                    throw new BadArgumentException("the transaction declared an object and never defined it");
-            }
+            if (!created.areAllDefined())
+                throw new BadArgumentException("the transaction declared an object and never defined it");
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
             return new ChangeSet(reads, writes.all, created);
         }
-        if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), List.of());
+        if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), NewObjects.NONE);
         // X8. What came in one reply was all so at one instant, which is then the transaction's.
         if (!spansInstants) return null;
         // A wrong type, which may be what has failed, would be reported before a stale reading.
         List<Access> readings = reads.stream()
                 .filter(read -> !(read instanceof Access.ExpectType))
                 .toList();
-        return new ChangeSet(readings, List.of(), List.of());
+        return new ChangeSet(readings, List.of(), NewObjects.NONE);
     }
 
     synchronized boolean changesRoots() {

@@ -13,14 +13,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** T2: the order of a program's sends. */
@@ -28,6 +29,42 @@ class ChannelsTest {
     private final Stage stage = new Stage();
     private final Scope scope = stage.heap.scope();
     private final Ref channel = stage.lend(scope, id(1, 1));
+
+    /** Enough for a few transactions, so that most tests see no leases. */
+    @BeforeEach
+    void stockUpOnBlanks() {
+        var sent = sendInTransaction();
+        stage.grantBlanks();
+        acceptAll();
+        assertTrue(result(sent));
+    }
+
+    @Test
+    void noSendPassesATransactionThatWaitsForBlanks() {
+        List<CompletableFuture<?>> calls = List.of(sendLargeInTransaction(0), sendInTransaction(1), send(2));
+        assertEquals(List.of(), acceptAll());
+        assertEquals(List.of(0, 1, 2), acceptAll());
+        calls.forEach(Stage::result);
+    }
+
+    @Test
+    void aSendWaitsBehindItNoLongerThanItsOwnDeadline() {
+        var first = sendLargeInTransaction(0);
+        var hasty = stage.heap.scope(Duration.ofMillis(100)).async().send(channel, new byte[] {1});
+        Sent lease = stage.one(MessageType.WRITE);
+        stage.pass(101);
+        failure(RefusedException.class, hasty);
+        stage.take(MessageType.WRITE);
+        stage.reply(lease, lease.requests().stream().map(stage::grant).toArray(Writer[]::new));
+        assertEquals(List.of(0), acceptAll());
+        assertTrue(result(first));
+    }
+
+    private CompletableFuture<Boolean> sendLargeInTransaction(int number) {
+        byte[] message = new byte[200];
+        message[199] = (byte) number;
+        return sendInTransaction(message);
+    }
 
     @Test
     void sendsThatAreTurnedDownGoAgainInOrderAheadOfLaterOnes() {
@@ -92,10 +129,15 @@ class ChannelsTest {
         var patient = sendInTransaction();
         stage.pass(1000);
         failure(RefusedException.class, hasty);
-        assertTrue(stage.take(MessageType.WRITE).stream().allMatch(frame -> frame.number() == unanswered.number()));
+        List<Sent> others = stage.take(MessageType.WRITE).stream()
+                .filter(frame -> frame.number() != unanswered.number())
+                .toList();
+        // They may only ask for blanks.
+        for (Sent lease : others)
+            stage.reply(lease, lease.requests().stream().map(stage::grant).toArray(Writer[]::new));
 
         stage.reply(unanswered, ok());
-        stage.reply(stage.one(MessageType.WRITE), ok(new Writer().i64(id(1, 4))));
+        stage.reply(stage.one(MessageType.WRITE), ok());
         assertTrue(first.isDone() && result(patient));
     }
 
@@ -107,7 +149,7 @@ class ChannelsTest {
         var third = send(2);
         stage.none(MessageType.WRITE);
         stage.reply(earlier, ok());
-        stage.reply(stage.one(MessageType.WRITE), ok(new Writer().i64(id(1, 4))), outcome(Outcome.BAD_ARGUMENT, 0));
+        stage.reply(stage.one(MessageType.WRITE), ok(), outcome(Outcome.BAD_ARGUMENT, 0));
         assertTrue(first.isDone() && result(second) && third.isCompletedExceptionally());
     }
 
@@ -144,7 +186,7 @@ class ChannelsTest {
         stage.reply(both.get(0), outcome(Outcome.CHANNEL_FULL));
         stage.pass(20);
         stage.none(MessageType.WRITE);
-        stage.reply(both.get(1), ok(new Writer().i64(id(1, 4))));
+        stage.reply(both.get(1), ok());
         stage.pass(200);
         stage.none(MessageType.WRITE);
     }
@@ -157,7 +199,7 @@ class ChannelsTest {
         var unused = send(4);
         Sent plain = stage.one(MessageType.WRITE);
         stage.reply(earlier.get(0), ok());
-        stage.reply(earlier.get(1), ok(new Writer().i64(id(1, 4))));
+        stage.reply(earlier.get(1), ok());
         var committed = scope.async().transactOnce(tx -> {
             tx.setLong(elsewhere, 0, 1);
             tx.send(channel, Draft.of());
@@ -169,7 +211,7 @@ class ChannelsTest {
         stage.pass(150);
         failure(ConflictException.class, committed);
         assertTrue(stage.take(MessageType.WRITE).stream()
-                .anyMatch(write -> write.group() == 2 && write.requests().get(0)[0] == Op.ABORT.code()));
+                .anyMatch(write -> write.group() == 2 && write.requests().get(0)[0] == RequestKind.ABORT.code()));
     }
 
     /** Messages 2 and 3, once 0 and 1 have opened the window. */
@@ -196,14 +238,17 @@ class ChannelsTest {
             stage.reply(
                     write,
                     write.requests().stream()
-                            .map(request -> ok(new Writer().i64(id(1, 4))))
+                            .map(request -> Stage.isLease(request) ? stage.grant(request) : ok())
                             .toArray(Writer[]::new));
         }
         return numbers;
     }
 
     private static List<Integer> numbersIn(Sent write) {
-        return write.requests().stream().map(request -> (int) request[13]).toList();
+        return write.requests().stream()
+                .filter(request -> !Stage.isLease(request))
+                .map(request -> (int) request[request[0] == RequestKind.COMMIT.code() ? request.length - 1 : 13])
+                .toList();
     }
 
     private CompletableFuture<Boolean> sendInTransaction() {
@@ -211,8 +256,12 @@ class ChannelsTest {
     }
 
     private CompletableFuture<Boolean> sendInTransaction(int number) {
+        return sendInTransaction(new byte[] {(byte) number});
+    }
+
+    private CompletableFuture<Boolean> sendInTransaction(byte[] message) {
         return scope.async().transact(tx -> {
-            tx.send(channel, Draft.of().bytes(new byte[] {(byte) number}));
+            tx.send(channel, Draft.of().bytes(message));
             return CompletableFuture.completedFuture(true);
         });
     }

@@ -38,12 +38,11 @@ class QueueLimitsTest {
     }
 
     @Test
-    void reservations() {
+    void commitsThatWaitForBlanks() {
         overflow(
-                Limit.WAITING_RESERVATIONS,
-                Limit.WAITING_RESERVATIONS.max(),
+                Limit.QUEUED_REQUESTS,
+                Limit.QUEUED_REQUESTS.max(),
                 () -> async.transactOnce(tx -> {
-                    // Shard 1 is the home, so the blank is always shard 2's, whether it is delivered or written first.
                     Ref holder = tx.declare(Place.onShard(1));
                     tx.define(holder, Draft.of().refs(tx.create(Place.onShard(2), Draft.of())));
                     return CompletableFuture.completedFuture(holder);

@@ -20,6 +20,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.LeaveMessage;
 import java.time.Duration;
@@ -57,6 +58,7 @@ class ReceivesTest {
         List<String> all = new ArrayList<>();
         for (byte[] request : write.requests()) {
             Reader in = Reader.of(request);
+            if (RequestKind.read(in) == RequestKind.COMMIT) in.bool();
             Op op = Op.read(in);
             if (op == Op.ACKNOWLEDGE) in.i64();
             all.add(op == Op.ACKNOWLEDGE || op == Op.RELEASE ? op + " " + Refs.slot(in.i64()) : op.name());

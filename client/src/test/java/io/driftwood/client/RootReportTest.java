@@ -15,7 +15,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -105,12 +104,12 @@ class RootReportTest {
     void aPoolIsReportedAndThenGivenUp() {
         Scope brief = stage.heap.scope();
         var first = createAwayFromHome(brief, 1);
-        int count = answerRefill(0);
+        int count = stage.grantBlanks();
         answerCommit();
         var second = createAwayFromHome(brief, 2);
         answerCommit();
-        assertEquals(id(2, 0), result(first).get(0).id());
-        assertEquals(id(2, 2), result(second).get(1).id());
+        assertEquals(id(2, Stage.FIRST_BLANK), result(first).get(0).id());
+        assertEquals(id(2, Stage.FIRST_BLANK + 2), result(second).get(1).id());
         brief.close();
         ask(1, OutageBoundary.NONE, 2);
         assertEquals(count - 3, acknowledgeMarks().size());
@@ -124,7 +123,7 @@ class RootReportTest {
         for (int round = 0; round < 4; round++) {
             try (Scope brief = stage.heap.scope()) {
                 var made = createAwayFromHome(brief, 1);
-                if (round < 2) answerRefill(100 * round);
+                if (round < 2) assertTrue(stage.grantBlanks() > 0);
                 answerCommit();
                 assertEquals(1, result(made).size());
             }
@@ -136,37 +135,19 @@ class RootReportTest {
     }
 
     /** A transaction whose home is shard 1 makes some objects on shard 2, which take blanks. */
-    private static CompletableFuture<List<Ref>> createAwayFromHome(Scope scope, int count) {
+    private CompletableFuture<List<Ref>> createAwayFromHome(Scope scope, int count) {
         return scope.async().transactOnce(tx -> {
-            tx.create(Place.onShard(1), Draft.of());
+            tx.setLong(a, 0, 1);
             return CompletableFuture.completedFuture(IntStream.range(0, count)
                     .mapToObj(i -> tx.create(Place.onShard(2), Draft.of()))
                     .toList());
         });
     }
 
-    private int answerRefill(int firstSlot) {
-        Sent refill = stage.one(MessageType.WRITE);
-        int count = Bytes.u16(refill.requests().get(0), 1);
-        stage.reply(
-                refill,
-                outcome(
-                        Outcome.OK,
-                        IntStream.range(0, count)
-                                .mapToLong(i -> id(2, firstSlot + i))
-                                .toArray()));
-        return count;
-    }
-
     private void answerCommit() {
         Sent write = stage.one(MessageType.WRITE);
-        if (write.group() == 2) {
-            assertEquals(Op.FILL, Op.read(Reader.of(write.requests().get(0))));
-            stage.reply(write, outcome(Outcome.OK));
-            write = stage.one(MessageType.WRITE);
-        }
         assertEquals(1, write.group());
-        stage.reply(write, outcome(Outcome.OK, id(1, 1)));
+        stage.reply(write, ok());
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Milestone;
@@ -15,7 +16,9 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
@@ -44,6 +47,9 @@ final class Stage implements Loop {
     static final int PROGRAM = 7;
     static final long TERM = 5;
 
+    /** The slot of the first blank that the stage grants. The rest follow it, whatever their shards. */
+    static final int FIRST_BLANK = 1000;
+
     final Driftwood heap;
     final Set<Integer> down = new HashSet<>();
     /** Those that are down only to the client itself. What it sends them directly is lost, and the test never sees it. */
@@ -61,6 +67,7 @@ final class Stage implements Loop {
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNs;
     private long timersMade;
+    private int blanksGranted;
 
     private record Timer(long atNs, long order, Runnable task) {}
 
@@ -173,6 +180,28 @@ final class Stage implements Loop {
         turn();
         reply(one(MessageType.WRITE), outcome(Outcome.OK, id));
         return result(future);
+    }
+
+    /** Answers the writes that have left, which must all be leases, with the most that each asks for. Returns how many that is. */
+    int grantBlanks() {
+        int before = blanksGranted;
+        for (Sent write : take(MessageType.WRITE))
+            reply(write, write.requests().stream().map(this::grant).toArray(Writer[]::new));
+        return blanksGranted - before;
+    }
+
+    static boolean isLease(byte[] request) {
+        return RequestKind.read(Reader.of(request)) == RequestKind.LEASE_REFS;
+    }
+
+    Writer grant(byte[] lease) {
+        assertTrue(isLease(lease), "the request is for blanks");
+        Writer words = new Writer();
+        for (int left = Bytes.u16(lease, 4); left > 0; left--) {
+            int slot = FIRST_BLANK + blanksGranted++;
+            new RefWord(slot / 64, 1, 1L << (slot % 64)).write(words);
+        }
+        return ok(words);
     }
 
     void reply(Sent request, Writer... outcomes) {

@@ -17,6 +17,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -147,10 +148,11 @@ class TransactionFailuresTest {
             tx.create(Place.onShard(2), Draft.of());
             places.add(Place.near(tx.create(Place.onShard(2), Draft.of())));
         });
-        answerWrite(2, outcome(Outcome.OK, id(2, 5), id(2, 6)));
+        stage.grantBlanks();
+        answerWrite(2, ok());
         result(first);
         var second = once(tx -> tx.create(places.get(0), Draft.of()));
-        answerWrite(2, outcome(Outcome.OK, id(2, 7)));
+        answerWrite(2, ok());
         result(second);
     }
 
@@ -202,7 +204,7 @@ class TransactionFailuresTest {
         failure(RefusedException.class, attempt);
         Sent abort = stage.last(MessageType.WRITE);
         assertEquals(prepare.group(), abort.group());
-        assertEquals(Op.ABORT.code(), abort.requests().get(0)[0]);
+        assertEquals(RequestKind.ABORT.code(), abort.requests().get(0)[0]);
         stage.reply(prepare, ok());
         stage.none(MessageType.WRITE);
     }

@@ -5,7 +5,7 @@ import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
+import java.util.function.LongConsumer;
 
 /**
  * L6: the only way for an edge to go. Each change here first tells the {@link SatbBarrier} of the edges that it cuts, and
@@ -13,10 +13,6 @@ import io.driftwood.wire.Writer;
  * other class from setting a reference, replacing an image or freeing an object.
  */
 public final class EdgeWriter {
-    private static final byte[] SPENT = new Writer()
-            .i64(ObjectLayout.header(ObjectLayout.BEFORE_IMAGE, 0, 0, 0))
-            .toArray();
-
     private final Heap heap;
     private final SatbBarrier barrier;
 
@@ -54,24 +50,20 @@ public final class EdgeWriter {
         heap.free(slot);
     }
 
-    /** X5: empties a before-image. Its object must still be as the prepare left it, or be gone. */
-    public void spend(int beforeImage, long object) {
-        int shared = heap.contains(object) ? refCount(Refs.slot(object)) : 0;
-        int had = refCount(beforeImage);
-        KeptRefs kept = Tracer.scansInPieces(had)
-                ? new KeptRefs(field -> heap.getRef(Refs.slot(object), field), shared, had)
+    /**
+     * X5: gives the references of an image that is to replace an object's, and that object can't change meanwhile. If it is wide, most of
+     * those that it has already are left out, since it keeps them itself.
+     */
+    public void forEachNewRef(long object, byte[] image, int at, LongConsumer each) {
+        int count = ObjectLayout.refs(Bytes.i64(image, at));
+        int slot = Refs.slot(object);
+        KeptRefs kept = Tracer.scansInPieces(count) && heap.contains(object)
+                ? new KeptRefs(field -> heap.getRef(slot, field), refCount(slot), count)
                 : null;
-        for (int field = barrier.watches(beforeImage) ? had - 1 : -1; field >= 0; field--) {
-            long ref = heap.getRef(beforeImage, field);
-            // After an abort the others are in an object that the mark may have passed. This one has been there all
-            // along.
-            boolean stays = kept != null
-                    ? kept.has(field, ref)
-                    : field < shared && heap.getRef(Refs.slot(object), field) == ref;
-            // G8: a local one may have been marked from here alone, and a mark that came for it since was not logged.
-            if (!stays || heap.isLocal(ref)) barrier.onDelete(beforeImage, had, ref);
+        for (int field = count - 1; field >= 0; field--) {
+            long ref = refIn(image, at, field);
+            if (ref != Refs.NULL && (kept == null || !kept.has(field, ref))) each.accept(ref);
         }
-        heap.replace(beforeImage, SPENT, 0, SPENT.length);
     }
 
     private void cutAll(int slot) {

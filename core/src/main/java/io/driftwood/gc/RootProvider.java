@@ -4,7 +4,7 @@ import java.util.function.LongConsumer;
 
 /** The rest of the shard, as its collector sees it. */
 public interface RootProvider {
-    /** The pins of what is in transit: migrations (T4), the outbox (X3) and before-images (X5). Some are remote. */
+    /** The pins of what is in transit: migrations (T4), the outbox (X3) and prepared effects (X5). Some are remote. */
     void forEachTransitPin(LongConsumer pin);
 
     /** Begins a walk over the other pins: named roots and tickets. */

@@ -77,7 +77,12 @@ public final class SatbBarrier {
      * may have begun to trace, and have passed the blank, before the object was delivered.
      */
     public void onEndOfTransit(long ref) {
-        if (state.phase() == Phase.BARRIER_ON) enqueueTransit(ref);
+        if (watchesTransit()) enqueueTransit(ref);
+    }
+
+    /** Whether {@link #onEndOfTransit} has anything to do just now. */
+    public boolean watchesTransit() {
+        return state.phase() == Phase.BARRIER_ON;
     }
 
     /** As {@link #enqueue}, for a reference that is or was pinned while in transit. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.LeaseTable.CellLease;
-import io.driftwood.shard.LockTable.ChannelLock;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
@@ -72,28 +71,43 @@ final class ChannelQueues {
     }
 
     void send(long ref, long message) {
+        checkSend(ref, 0);
+        commitSend(ref, cellFor(message));
+    }
+
+    /** @param earlier how many messages the same request is to add to this channel first */
+    void checkSend(long ref, int earlier) {
         int channel = channel(ref);
         // X7: senders wait for a prepared send, or the queue's order could differ from that of the commits.
         locks.checkReadable(ref);
-        int body = body(message);
         long capacity = heap.getLong(channel, CAPACITY);
-        if (heap.getLong(channel, LENGTH) + locks.preparedSends(ref) >= capacity)
+        if (heap.getLong(channel, LENGTH) + earlier >= capacity)
             throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
-        long cell = cellFor(body, 0);
-        if (locks.isPreparing()) locks.add(new ChannelLock(ChannelLock.Kind.SEND, ref, cell));
-        else link(channel, cell);
+        checkNotSwept(heap.getRef(channel, LAST));
+    }
+
+    /** Makes a cell for a message, which is in no channel yet. */
+    long cellFor(long message) {
+        return cellFor(mutator.movable(message), 0);
+    }
+
+    /** Ends a send that has been checked. */
+    void commitSend(long ref, long cell) {
+        if (!isSwept(ref) && !isSwept(heap.getRef(Refs.slot(ref), LAST))) link(Refs.slot(ref), cell);
+    }
+
+    /** A prepare pins its channel. So parts of one go only if it was garbage before, and its reference was forged. */
+    private boolean isSwept(long part) {
+        return part != Refs.NULL && !heap.contains(part);
+    }
+
+    private void checkNotSwept(long part) {
+        if (isSwept(part)) throw mutator.missing(part);
     }
 
     /** For rebuilding a channel from stored data: adds a message that has had so many leases, even past the capacity. */
     void append(long ref, long message, int attempts) {
-        link(channel(ref), cellFor(body(message), attempts));
-    }
-
-    private int body(long message) {
-        int body = mutator.writable(message);
-        if (heap.type(body) > ObjectLayout.MAX_USER_TYPE)
-            throw new RequestFailure(Refs.format(message) + " cannot be a message");
-        return body;
+        link(channel(ref), cellFor(mutator.movable(message), attempts));
     }
 
     private long cellFor(int body, int attempts) {
@@ -169,10 +183,24 @@ final class ChannelQueues {
     }
 
     void acknowledge(long ref, long cell, int attempt, int program) {
+        checkAcknowledgement(ref, cell, attempt, program);
+        decideAcknowledgement(cell, true);
+    }
+
+    void checkAcknowledgement(long ref, long cell, int attempt, int program) {
         CellLease lease = expectLease(ref, cell, attempt, program);
-        if (locks.isLocked(cell)) throw locks.locked(cell);
-        if (locks.isPreparing()) locks.add(new ChannelLock(ChannelLock.Kind.ACKNOWLEDGE, ref, cell));
-        else unlink(lease);
+        locks.checkReadable(cell);
+        checkNotSwept(cell);
+        checkNotSwept(lease.previous());
+    }
+
+    /** Ends an acknowledgement that has been checked. If it was prepared, its lock has just been released. */
+    void decideAcknowledgement(long cell, boolean commits) {
+        CellLease lease = requireNonNull(leases.of(cell), "T2: a lease outlasts its lock");
+        boolean isWhole = !isSwept(lease.channel()) && !isSwept(cell) && !isSwept(lease.previous());
+        if (commits && isWhole) unlink(lease);
+        // After an abort the holder keeps its lease, for the transaction's next attempt.
+        else if (commits || lease.holder() == LeaseTable.NOBODY) end(lease);
     }
 
     /** It does nothing if that lease has ended already. */
@@ -207,7 +235,7 @@ final class ChannelQueues {
     /** It changes no reference, so it needs no room, and cannot bring a channel that is garbage to a mark's notice. */
     private void end(CellLease lease) {
         // X5. The home may have committed the acknowledgement, whatever has become of its program since.
-        if (locks.isLocked(lease.cell())) {
+        if (locks.hasWriter(lease.cell())) {
             replace(lease, lease.withoutHolder());
             return;
         }
@@ -227,26 +255,6 @@ final class ChannelQueues {
             CellLease lease = leases.nextToEnd();
             if (lease == null || lease.endMs() >= clockMs) break;
             end(lease);
-        }
-        mutator.finish();
-    }
-
-    /** Ends a prepared send or acknowledgement, whose lock has just been released. */
-    void decide(ChannelLock lock, boolean commits) {
-        try {
-            if (lock.kind() == ChannelLock.Kind.SEND) {
-                if (commits) link(channel(lock.channel()), lock.cell());
-            } else {
-                CellLease lease = requireNonNull(leases.of(lock.cell()), "T2: a lease outlasts its lock");
-                if (commits) unlink(lease);
-                // Otherwise the holder keeps its lease for the transaction's next attempt.
-                else if (lease.holder() == LeaseTable.NOBODY) end(lease);
-            }
-        } catch (RequestFailure partlySwept) {
-            // The lock has pinned the channel. So it was garbage before the prepare, which had forged its reference.
-            mutator.rollBack();
-            CellLease lease = leases.of(lock.cell());
-            if (lease != null) end(lease);
         }
         mutator.finish();
     }

@@ -99,10 +99,7 @@ final class FoundingSteps {
         for (LockTable.Prepared prepared : state.locks.prepared()) {
             // The home may have lost its commit, or have forgotten it because this shard had once applied it.
             if (!mayHaveLostWrites(shard) && !mayHaveLostWrites(prepared.home)) continue;
-            for (LockTable.Lock lock : prepared.locks)
-                if (lock.isExclusive()) doubts.add(new Doubt(prepared.home, shard, lock.object()));
-            for (LockTable.ChannelLock lock : prepared.channelLocks)
-                doubts.add(new Doubt(prepared.home, shard, lock.channel()));
+            prepared.effects.targets().forEach(object -> doubts.add(new Doubt(prepared.home, shard, object)));
         }
         for (Outbox.Queue queue : state.outbox.queues()) {
             // The participant may have lost its prepare, and then the commit will find nothing to keep.

@@ -1,12 +1,9 @@
 package io.driftwood.shard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -16,8 +13,8 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.TransactionId;
-import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the requests of a frame, each wholly or not at all. {@link Op} gives the layout of each operation. */
+/**
+ * Runs the requests of a frame, each wholly or not at all. It interprets a batch one {@link Op} at a time, and takes it back if one
+ * fails. The other kinds of request go to {@link Commits}.
+ */
 final class Interpreter {
     private static final Logger LOG = LoggerFactory.getLogger(Interpreter.class);
 
@@ -44,7 +44,6 @@ final class Interpreter {
 
     private static final int WORK_BYTES_PER_CLAIMED_OBJECT = 512;
 
-    private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
 
     private final ShardState state;
@@ -54,6 +53,8 @@ final class Interpreter {
     private final Results results;
     private final PathWalker walker;
     private final Tables tables;
+    private final Guards guards;
+    private final Commits commits;
     private final Reader in = new Reader();
     private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
 
@@ -77,7 +78,9 @@ final class Interpreter {
         this.operands = new Operands(heap, mutator);
         this.results = new Results(heap);
         this.walker = new PathWalker(state, results);
-        this.tables = new Tables(heap, mutator, operands, results);
+        this.tables = new Tables(state.parts, operands, results);
+        this.guards = new Guards(state.parts, operands::target);
+        this.commits = new Commits(state.parts, state.outbox, state.home, state.participant);
     }
 
     /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
@@ -178,11 +181,17 @@ final class Interpreter {
         hasConflict = false;
         ignoresClaims = false;
         operands.reset();
-        state.locks.endRequest();
         return mutator.finish();
     }
 
     private void runRequest() {
+        RequestKind request = RequestKind.read(in);
+        if (request == null) runBatch();
+        else if (kind == FrameKind.WRITE) expect(commits.run(request, in, program, results));
+        else throw new RequestFailure(request + " was sent as a read");
+    }
+
+    private void runBatch() {
         for (boolean first = true; in.hasMore(); first = false) {
             Op op = Op.read(in);
             if (kind == FrameKind.IMMUTABLE_READ && op != Op.READ && op != Op.FOLLOW)
@@ -195,9 +204,6 @@ final class Interpreter {
             if (op != Op.MIGRATE) results.checkSize();
         }
         operands.end();
-        // X9. Only now, since a prepare says that it has its turn after it has named its locks.
-        if (ignoresClaims || state.locks.taken().isEmpty()) return;
-        for (LockTable.Lock lock : state.locks.taken()) state.claims.checkNoWriterWaits(lock.object());
     }
 
     private void read(Op op) {
@@ -213,21 +219,14 @@ final class Interpreter {
             }
             case LOCATE -> locate(in.i64());
             case GET_MOVE -> results.plain().code(state.outgoing.outcomeOf(in.i64()));
-            case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
-            case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
-            case EXPECT_TYPE -> expectType(readable(), in.u16());
-            case EXPECT_IMAGE -> expectImage(readable());
-            case EXPECT_ROOT -> expectRoot(rootName());
             case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
-            case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
             case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readable(), in));
-            case EXPECT_LEASE -> state.channels.expectLease(operands.target(in), in.i64(), in.i32(), program);
-            case GET_ROOT -> results.ref(state.pins.root(rootName()));
+            case GET_ROOT -> results.ref(state.pins.root(NamedRoots.readName(in)));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
                 results.plain().list(names, (name, out) -> out.string(name));
             }
-            default -> throw new AssertionError(op);
+            default -> expect(guards.holds(op, in, program));
         }
     }
 
@@ -238,32 +237,28 @@ final class Interpreter {
                 operands.fill(Refs.slot(ref), in);
                 results.ref(ref);
             }
-            case RESERVE -> reserve(in.u16());
-            case FILL -> operands.fill(mutator.existing(operands.target(in)), in);
             case GROW -> grow(writable());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
             case SET_ENTRY, SWAP_ENTRY -> expect(tables.write(writable(), in, op == Op.SWAP_ENTRY));
-            case SET_IMAGE -> operands.setImage(writable(), in);
-            case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
+            case ADD_WITHIN -> addWithin(operands.target(in));
+            case SET_IMAGE -> operands.setImage(withoutAdds(writable()), in);
+            case SET_ROOT, SWAP_ROOT, CAS_ROOT -> writeRoot(op, NamedRoots.readName(in));
             case OPEN_CHANNEL -> {
                 long ref = operands.nextNew();
                 state.channels.open(ref, in.i32());
                 results.ref(ref);
             }
-            case SEND -> send(operands.target(in));
+            case SEND -> state.channels.send(operands.target(in), operands.own(in));
             case LEASE -> lease(operands.target(in), in.u16(), in.i64());
             case ACKNOWLEDGE -> state.channels.acknowledge(operands.target(in), in.i64(), in.i32(), program);
             case RELEASE -> state.channels.release(in.i64(), in.i32(), program);
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> results.plain().i64(migrate(first, movable()));
-            case POST -> post(in.i64());
-            case PREPARE -> prepare(first, transaction());
-            case COMMIT -> state.home.commit(transaction(), peer(in.u16()));
-            case ABORT -> abort(first, transaction());
-            case CLAIM -> claim(transaction(), in.i64(), in.u16());
+            case MIGRATE -> results.plain().i64(migrate(first, withoutAdds(mutator.movable(operands.target(in)))));
+            case PUTS -> throw new RequestFailure("only a commit has puts");
+            case CLAIM -> claim(new TransactionId(program, in.i64()), in.i64(), in.u16());
             case IGNORE_CLAIMS -> ignoresClaims = true;
             default -> throw new AssertionError(op);
         }
@@ -278,37 +273,28 @@ final class Interpreter {
     }
 
     private int writable() {
-        int slot = movable();
-        if (ObjectLayout.isImmutable(heap.header(slot)))
-            throw new RequestFailure(Refs.format(heap.refAt(slot)) + " is immutable");
-        if (!ignoresClaims) state.claims.checkUnclaimed(heap.refAt(slot));
-        return slot;
+        return mutator.editable(operands.target(in), ignoresClaims);
     }
 
-    private int movable() {
-        long ref = operands.target(in);
-        int slot = mutator.writable(ref);
-        if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
+    /** X10: what replaces or moves a whole object waits for its pending adds. */
+    private int withoutAdds(int slot) {
+        state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
         return slot;
-    }
-
-    private int field(int slot, int count, String kind) {
-        int field = in.i32();
-        if (field >= 0 && field < count) return field;
-        throw new RequestFailure(
-                Refs.format(heap.refAt(slot)) + " has no " + kind + " field " + field + ": it has " + count);
     }
 
     private int refField(int slot) {
-        return field(slot, walker.refCount(slot), "reference");
+        return Shapes.refField(heap.refAt(slot), heap.header(slot), in);
     }
 
+    /** X10: one that is to be read or set, and so must have no pending adds. */
     private int longField(int slot) {
-        return field(slot, ObjectLayout.longs(heap.header(slot)), "long");
+        int field = Shapes.longField(heap.refAt(slot), heap.header(slot), in);
+        state.locks.checkNoAdds(heap.refAt(slot), field);
+        return field;
     }
 
     private int blobField(int slot) {
-        return field(slot, ObjectLayout.blobs(heap.header(slot)), "byte");
+        return Shapes.blobField(heap.refAt(slot), heap.header(slot), in);
     }
 
     private long nextRef(int slot) {
@@ -323,30 +309,6 @@ final class Interpreter {
         if (!holds) hasConflict = true;
     }
 
-    private void expectImage(int slot) {
-        int at = in.position();
-        int size = ObjectLayout.skip(in);
-        expect(heap.type(slot) != ObjectLayout.CHANNEL && heap.hasImage(slot, in.array(), at, size));
-    }
-
-    /** X8: at a participant, the root must stay as it is until the home has validated its own part. */
-    private void expectRoot(String name) {
-        expect(state.pins.root(name) == in.i64());
-        if (state.locks.isPreparing()) state.locks.add(new LockTable.Lock(keyOfRoot(name), Refs.NULL), 0);
-    }
-
-    private static long keyOfRoot(String name) {
-        return Refs.claimOnRoot(name.getBytes(UTF_8));
-    }
-
-    private void expectType(int slot, int expected) {
-        int type = heap.type(slot);
-        if (type == expected) return;
-        throw new RequestFailure(
-                Outcome.WRONG_TYPE,
-                "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is of type " + type);
-    }
-
     private void follow(int slot) {
         int flags = in.u8();
         if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot);
@@ -359,12 +321,6 @@ final class Interpreter {
 
     PassedOn passedOn() {
         return walker.passedOn;
-    }
-
-    private void send(long channel) {
-        // X9: a plain send that keeps finding the tail locked claims it, so that the locks run out.
-        if (state.locks.isPreparing() && !ignoresClaims) state.claims.checkNoWriterWaits(channel);
-        state.channels.send(channel, operands.own(in));
     }
 
     private void lease(long channel, int most, long leaseMs) {
@@ -384,20 +340,17 @@ final class Interpreter {
         else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);
     }
 
-    private void reserve(int count) {
-        if (count > MAX_RESERVE) throw new RequestFailure(Limit.RESERVED_OBJECTS.exceededBy(count));
-        for (int i = 0; i < count; i++) results.ref(mutator.create());
+    private void grow(int slot) {
+        long header = Shapes.grown(heap.header(slot), in);
+        if (header != heap.header(slot)) mutator.grow(slot, header);
     }
 
-    private void grow(int slot) {
-        int refs = in.i32();
-        int longs = in.i32();
-        int blobs = in.i32();
-        String excess = ObjectLayout.tooManyFields(refs, longs, blobs);
-        if (excess != null) throw new RequestFailure(excess);
-        long old = heap.header(slot);
-        long header = ObjectLayout.grown(old, refs, longs, blobs);
-        if (header != old) mutator.grow(slot, header);
+    private void addWithin(long ref) {
+        int slot = mutator.addable(ref, ignoresClaims);
+        int field = Shapes.longField(ref, heap.header(slot), in);
+        BoundedAdd add = BoundedAdd.read(in);
+        state.locks.checkAdd(ref, field, heap.getLong(slot, field), add);
+        mutator.setLong(slot, field, heap.getLong(slot, field) + add.delta());
     }
 
     private void writeRef(Op op, int slot) {
@@ -434,31 +387,18 @@ final class Interpreter {
         if (matches) mutator.setBlob(slot, blob, in.array(), at, length);
     }
 
-    private String rootName() {
-        byte[] name = in.bytes();
-        if (name.length == 0) throw new RequestFailure("a root's name cannot be empty");
-        if (name.length > Pins.MAX_NAME_BYTES) throw new RequestFailure(Limit.ROOT_NAME_BYTES.exceededBy(name.length));
-        return Utf8.decode(name);
-    }
-
     private void writeRoot(Op op, String name) {
-        if (state.peers.rootShard() == 0) throw new RequestFailure(Outcome.BUSY);
-        // Nobody would look for it here, so it could never be listed or removed.
-        if (state.peers.rootShard() != heap.shard())
-            throw new RequestFailure("named roots are kept by shard " + state.peers.rootShard());
-        Pins pins = state.pins;
-        long old = pins.root(name);
+        NamedRoots roots = state.roots;
+        roots.checkKeptHere();
+        long old = roots.get(name);
         boolean matches = op != Op.CAS_ROOT || operands.target(in) == old;
         long ref = operands.value(in);
-        results.ref(old);
+        if (op != Op.SET_ROOT) results.ref(old);
         if (!matches || ref == old) return;
-        state.locks.checkUnread(keyOfRoot(name));
-        if (!ignoresClaims) state.claims.checkUnclaimed(keyOfRoot(name));
-        if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
-            throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
-        state.collector.barrier().onUnpin(old);
-        pins.setRoot(name, ref);
-        mutator.onRollback(() -> pins.setRoot(name, old));
+        roots.checkChangeable(name, ignoresClaims);
+        if (old == Refs.NULL) roots.checkRoomFor(1);
+        roots.set(name, ref);
+        mutator.onRollback(() -> state.pins.setRoot(name, old));
     }
 
     private void issueTicket(long ref) {
@@ -500,25 +440,6 @@ final class Interpreter {
         return move;
     }
 
-    private void post(long blank) {
-        peer(Refs.shard(blank));
-        state.home.post(blank, operands.posted(in));
-    }
-
-    private void prepare(boolean first, TransactionId id) {
-        int home = peer(in.u16());
-        int patienceMs = in.u16();
-        if (!first) throw new RequestFailure("a prepare must begin its request");
-        state.participant.prepare(id, home, patienceMs);
-        for (int left = in.count(9); left > 0; left--) state.participant.lock(operands.target(in), LockMode.read(in));
-    }
-
-    /** Being alone, it cannot be followed by a failure, and so needs no undoing. */
-    private void abort(boolean first, TransactionId id) {
-        if (!first || in.hasMore()) throw new RequestFailure("an abort must be alone in its request");
-        state.participant.decide(id, false);
-    }
-
     private void claim(TransactionId id, long timestamp, int lifeMs) {
         ClaimTable claims = state.claims;
         SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
@@ -535,16 +456,5 @@ final class Interpreter {
         claims.add(claim);
         mutator.charge(WORK_BYTES_PER_CLAIM * claims.rivals(claim));
         results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));
-    }
-
-    private TransactionId transaction() {
-        return new TransactionId(program, in.i64());
-    }
-
-    /** What is sent to another shard is repeated until it is answered, so it must be one that exists. */
-    private int peer(int shard) {
-        if (shard == heap.shard()) throw new RequestFailure("shard " + shard + " is this one");
-        if (!state.peers.isOpen(shard)) throw new RequestFailure(Outcome.BUSY);
-        return shard;
     }
 }

@@ -1,76 +1,76 @@
 package io.driftwood.shard;
 
+import static io.driftwood.wire.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import io.driftwood.wire.Coded;
-import io.driftwood.wire.Codes;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * X5: the transactions that are prepared here and await their decisions, with their shared and exclusive locks. Nobody
+ * X5: the transactions that are prepared here and await their decisions, with their locks and their effects. Nobody
  * queues here: a request that meets a lock is refused, and told whose it is. It is replicated.
  */
 final class LockTable {
-    /** Smaller before-images are bounded by their number, and so a few large ones can't keep them out. */
-    private static final int LARGE_BYTES = 512;
+    /** In place of a long field: none of the object's. */
+    static final int NO_LONG = -1;
+
+    /** In place of a long field: every one of the object's. */
+    static final int ALL_LONGS = -2;
+
+    /** Effects of up to so much for each lock are bounded by the number of locks, so a few large ones can't keep them out. */
+    private static final int SMALL_BYTES = 512;
 
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
     private final Map<Long, Prepared> writers = new HashMap<>();
-    /** The ranks of each object's readers, in order. M4: one frame can meet thousands of readers, thousands of times. */
-    private final Map<Long, List<Long>> readers = new HashMap<>();
+    private final Holders<Long> readers = new Holders<>();
+    private final Holders<LongField> longReaders = new Holders<>();
 
-    /** For each channel whose tail is locked, how many messages its transaction is sending. */
-    private final Map<Long, Integer> sends = new HashMap<>();
+    /** Each add is here under its field, and under {@link #ALL_LONGS}. */
+    private final Holders<LongField> adders = new Holders<>();
+
+    private final Map<LongField, Escrow> escrows = new HashMap<>();
+    private final Escrow emptyEscrow = new Escrow();
 
     private int count;
+    private int effectBytes;
     private int largeBytes;
-    /** The transaction whose prepare is running, and which its own locks do not stop. */
-    private @Nullable Prepared running;
+    private long reservedBytes;
 
-    /** @param beforeImage for an exclusive lock, a copy of the object as it was. Null for a shared one */
-    record Lock(long object, long beforeImage) {
-        boolean isExclusive() {
-            return beforeImage != Refs.NULL;
+    /** M4: a program chooses the field. Keys that have an order are kept in a tree if they share a hash. */
+    private record LongField(long object, int field) implements Comparable<LongField> {
+        @Override
+        public int compareTo(LongField other) {
+            return object != other.object ? Long.compare(object, other.object) : Integer.compare(field, other.field);
         }
     }
 
-    /** T2: a send or an acknowledgement that takes effect at the decision. It pins its channel and its cell. */
-    record ChannelLock(Kind kind, long channel, long cell) {
-        enum Kind implements Coded {
-            SEND(0),
-            ACKNOWLEDGE(1);
+    /** The ranks of the transactions that share each lock of one kind. */
+    private static final class Holders<K> {
+        final Map<K, SortedLongs> ranks = new HashMap<>();
 
-            private static final Codes<Kind> CODES = Codes.of(Kind.class);
-
-            private final int code;
-
-            Kind(int code) {
-                this.code = code;
-            }
-
-            @Override
-            public int code() {
-                return code;
-            }
+        void add(K key, long rank) {
+            ranks.computeIfAbsent(key, _ -> new SortedLongs()).add(rank);
         }
 
-        /** A send locks the channel's tail. An acknowledgement locks only its own cell, so consumers don't wait for each other. */
-        long locked() {
-            return kind == Kind.SEND ? channel : cell;
+        void remove(K key, long rank) {
+            SortedLongs holders = requireNonNull(ranks.get(key));
+            holders.remove(rank);
+            if (holders.isEmpty()) ranks.remove(key);
+        }
+
+        void checkNone(K key, long object) {
+            SortedLongs holders = ranks.get(key);
+            if (holders != null) throw locked(holders.last(), object);
         }
     }
 
@@ -78,19 +78,28 @@ final class LockTable {
         final TransactionId id;
         final int home;
         final int patienceMs;
-        final List<Lock> locks = new ArrayList<>(2);
-        final List<ChannelLock> channelLocks = new ArrayList<>(0);
-        private int largeBytes;
+        final Effects effects;
+        private final List<Lock> locks;
+
+        /** How much its effects will add to the heap. */
+        private final long growthBytes;
 
         /** Not replicated: the term whose leader has seen it, and when that leader is to ask for its decision. */
         long seenInTerm = -1;
 
         long inquireAtNs;
 
-        private Prepared(TransactionId id, int home, int patienceMs) {
+        Prepared(TransactionId id, int home, int patienceMs, List<Lock> locks, Effects effects, long growthBytes) {
             this.id = id;
             this.home = home;
-            this.patienceMs = patienceMs;
+            this.patienceMs = Math.min(patienceMs, Limit.PATIENCE_MS.max());
+            this.locks = locks;
+            this.effects = effects;
+            this.growthBytes = growthBytes;
+        }
+
+        private int largeBytes() {
+            return effects.bytes() > SMALL_BYTES * locks.size() ? effects.bytes() : 0;
         }
     }
 
@@ -98,164 +107,187 @@ final class LockTable {
         return prepared.values();
     }
 
+    /** X5: the room that has been promised to prepared transactions, and that nothing else may take. */
+    long reservedBytes() {
+        return reservedBytes;
+    }
+
+    /** About what {@link #write} would take. It only reads counters. */
+    long bytes() {
+        return effectBytes + 40L * count;
+    }
+
     /** X7. What the object holds is not decided yet. The transaction may be committed, and its program told so. */
     void checkReadable(long ref) {
         if (count == 0) return;
         Prepared writer = writers.get(ref);
-        if (writer != null && writer != running) throw locked(ref);
+        if (writer != null) throw locked(writer.id.rank(), ref);
     }
 
     /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
     void checkUnread(long ref) {
-        if (count > 0 && readers.containsKey(ref)) throw locked(ref);
+        if (count > 0) readers.checkNone(ref, ref);
     }
 
-    /** The transaction whose undecided writes the object holds, or null. */
-    @Nullable
-    Prepared writerOf(long ref) {
-        return writers.get(ref);
+    boolean hasAdds() {
+        return !escrows.isEmpty();
     }
 
-    boolean isLocked(long ref) {
-        return writers.containsKey(ref) || readers.containsKey(ref);
+    /** X10. As {@link #checkReadable}, for whoever would read or set a long, or {@link #ALL_LONGS}. */
+    void checkNoAdds(long ref, int field) {
+        if (hasAdds()) adders.checkNone(new LongField(ref, field), ref);
     }
 
-    /** The refusal for an object that is locked. */
-    RequestFailure locked(long ref) {
-        Prepared writer = writers.get(ref);
-        long rank = writer == null ? Long.MIN_VALUE : writer.id.rank();
-        List<Long> ranks = readers.get(ref);
-        if (ranks != null) rank = Math.max(rank, ranks.getLast());
+    /** X10: every add comes here, whether it is to be prepared or made at once. */
+    void checkAdd(long ref, int field, long value, BoundedAdd add) {
+        Escrow escrow = emptyEscrow;
+        if (count > 0) {
+            longReaders.checkNone(new LongField(ref, ALL_LONGS), ref);
+            longReaders.checkNone(new LongField(ref, field), ref);
+            escrow = escrows.getOrDefault(new LongField(ref, field), emptyEscrow);
+        }
+        switch (escrow.judge(value, add)) {
+            case ADMIT -> {}
+            case REFUSE -> throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref);
+            case WAIT ->
+                throw locked(
+                        requireNonNull(adders.ranks.get(new LongField(ref, field)))
+                                .last(),
+                        ref);
+        }
+    }
+
+    private static RequestFailure locked(long rank, long ref) {
         return new RequestFailure(Outcome.LOCKED, rank, ref);
     }
 
-    /** Until {@link #endRequest}, locks are taken for this transaction. */
-    void begin(TransactionId id, int home, int patienceMs) {
-        if (prepared.containsKey(id)) throw new RequestFailure("that transaction is prepared already");
+    boolean hasWriter(long ref) {
+        return count > 0 && writers.containsKey(ref);
+    }
+
+    /** A transaction whose decision may yet change the object, or null. It is for operators, and may look at every lock. */
+    @Nullable
+    Prepared writerOf(long ref) {
+        if (!adders.ranks.containsKey(new LongField(ref, ALL_LONGS))) return writers.get(ref);
+        return prepared.values().stream()
+                .filter(owner -> owner.effects.targets().anyMatch(target -> target == ref))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void checkRoomFor(Prepared owner) {
+        int locks = owner.locks.size();
+        if (prepared.containsKey(owner.id)) throw new RequestFailure("that transaction is prepared already");
+        // No wait would make room for these two.
+        if (locks > Limit.LOCKS.max()) throw new RequestFailure(Limit.LOCKS.exceededBy(locks));
+        if (owner.largeBytes() > Limit.LOCKED_BYTES.max())
+            throw new RequestFailure(Limit.LOCKED_BYTES.exceededBy(owner.largeBytes()));
+
         if (prepared.size() == Limit.PREPARED_TRANSACTIONS.max())
             throw RequestFailure.busy(Limit.PREPARED_TRANSACTIONS);
-        running = new Prepared(id, home, Math.min(patienceMs, Limit.PATIENCE_MS.max()));
-        prepared.put(id, running);
+        if (count + locks > Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
+        // M4: one frame can decide all that is prepared, and is applied in one turn.
+        if (largeBytes + owner.largeBytes() > Limit.LOCKED_BYTES.max()) throw RequestFailure.busy(Limit.LOCKED_BYTES);
     }
 
-    /** Whether the request that is running is a prepare. */
-    boolean isPreparing() {
-        return running != null;
-    }
-
-    int preparedSends(long channel) {
-        return count == 0 ? 0 : sends.getOrDefault(channel, 0);
-    }
-
-    void add(ChannelLock lock) {
-        add(ownerOfOneMore(), lock);
-    }
-
-    private Prepared ownerOfOneMore() {
-        if (count == Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
-        return requireNonNull(running, "no prepare is running");
-    }
-
-    private void add(Prepared owner, ChannelLock lock) {
-        owner.channelLocks.add(lock);
-        writers.put(lock.locked(), owner);
-        if (lock.kind() == ChannelLock.Kind.SEND) sends.merge(lock.channel(), 1, Integer::sum);
-        count++;
-    }
-
-    /** @param bytes the size of its before-image */
-    void add(Lock lock, int bytes) {
-        Prepared owner = ownerOfOneMore();
-        if (bytes > LARGE_BYTES) {
-            // M4: one frame can decide all that is prepared, and is applied in one turn.
-            if (largeBytes + bytes > Limit.LOCKED_BYTES.max()) throw RequestFailure.busy(Limit.LOCKED_BYTES);
-            addLargeBytes(owner, bytes);
+    /** Its locks have been checked against those that are held. */
+    void add(Prepared owner) {
+        check(prepared.put(owner.id, owner) == null, "X5: a transaction is prepared once");
+        long rank = owner.id.rank();
+        for (Lock lock : owner.locks) {
+            switch (lock) {
+                case Lock.Exclusive(long object) ->
+                    check(writers.put(object, owner) == null, "X5: an object has one writer");
+                case Lock.Shared(long object, int field) -> {
+                    readers.add(object, rank);
+                    if (field != NO_LONG) longReaders.add(new LongField(object, field), rank);
+                }
+                case Lock.Add(long object, int field, BoundedAdd add) -> {
+                    adders.add(new LongField(object, ALL_LONGS), rank);
+                    adders.add(new LongField(object, field), rank);
+                    escrows.computeIfAbsent(new LongField(object, field), _ -> new Escrow())
+                            .add(add);
+                }
+            }
         }
-        add(owner, lock);
+        account(owner, 1);
     }
 
-    private void addLargeBytes(Prepared owner, int bytes) {
-        owner.largeBytes += bytes;
-        largeBytes += bytes;
-    }
-
-    private void add(Prepared owner, Lock lock) {
-        owner.locks.add(lock);
-        if (lock.isExclusive()) writers.put(lock.object(), owner);
-        else addShared(lock.object(), owner.id.rank());
-        count++;
-    }
-
-    private void addShared(long ref, long rank) {
-        List<Long> ranks = readers.computeIfAbsent(ref, _ -> new ArrayList<>(2));
-        int at = Collections.binarySearch(ranks, rank);
-        ranks.add(at < 0 ? ~at : at, rank);
-    }
-
-    /** Those that the request which is running has taken. */
-    List<Lock> taken() {
-        return running == null ? List.of() : running.locks;
-    }
-
-    void endRequest() {
-        running = null;
-    }
-
-    /** Lets go of a transaction's locks, and returns it with them. Null if it has been decided already. */
+    /** Lets go of a transaction's locks and its room, and returns it. Null if it has been decided already. */
     @Nullable
     Prepared release(TransactionId id) {
         Prepared owner = prepared.remove(id);
         if (owner == null) return null;
+        long rank = id.rank();
         for (Lock lock : owner.locks) {
-            if (lock.isExclusive()) writers.remove(lock.object());
-            else releaseShared(lock.object(), id.rank());
+            switch (lock) {
+                case Lock.Exclusive(long object) -> writers.remove(object);
+                case Lock.Shared(long object, int field) -> {
+                    readers.remove(object, rank);
+                    if (field != NO_LONG) longReaders.remove(new LongField(object, field), rank);
+                }
+                case Lock.Add(long object, int field, BoundedAdd add) -> {
+                    LongField key = new LongField(object, field);
+                    adders.remove(new LongField(object, ALL_LONGS), rank);
+                    adders.remove(key, rank);
+                    Escrow escrow = requireNonNull(escrows.get(key));
+                    escrow.remove(add);
+                    if (escrow.isEmpty()) escrows.remove(key);
+                }
+            }
         }
-        for (ChannelLock lock : owner.channelLocks) {
-            writers.remove(lock.locked());
-            sends.remove(lock.locked());
-        }
-        count -= owner.locks.size() + owner.channelLocks.size();
-        largeBytes -= owner.largeBytes;
+        account(owner, -1);
         return owner;
     }
 
-    private void releaseShared(long ref, long rank) {
-        List<Long> ranks = requireNonNull(readers.get(ref));
-        ranks.remove(Collections.binarySearch(ranks, rank));
-        if (ranks.isEmpty()) readers.remove(ref);
-    }
-
-    /** An abort will put the old references back, and the program that knew of them may be gone. */
-    void forEachPin(LongConsumer pin) {
-        for (Prepared owner : prepared.values()) {
-            for (Lock lock : owner.locks) if (lock.isExclusive()) pin.accept(lock.beforeImage());
-            for (ChannelLock lock : owner.channelLocks) {
-                pin.accept(lock.channel());
-                pin.accept(lock.cell());
-            }
-        }
+    private void account(Prepared owner, int sign) {
+        count += sign * owner.locks.size();
+        effectBytes += sign * owner.effects.bytes();
+        largeBytes += sign * owner.largeBytes();
+        reservedBytes += sign * owner.growthBytes;
     }
 
     void write(Writer out) {
         out.i32(prepared.size());
         for (Prepared owner : prepared.values()) {
             owner.id.write(out);
-            out.u16(owner.home).u16(owner.patienceMs).i32(owner.largeBytes);
-            out.list(owner.locks, (lock, to) -> to.i64(lock.object()).i64(lock.beforeImage()));
-            out.list(
-                    owner.channelLocks,
-                    (lock, to) -> to.code(lock.kind()).i64(lock.channel()).i64(lock.cell()));
+            out.u16(owner.home).u16(owner.patienceMs).list(owner.locks, LockTable::writeLock);
+            owner.effects.write(out);
+            out.i64(owner.growthBytes);
+        }
+    }
+
+    private static void writeLock(Lock lock, Writer out) {
+        switch (lock) {
+            case Lock.Shared(long object, int field) -> out.u8(0).i64(object).i32(field);
+            case Lock.Exclusive(long object) -> out.u8(1).i64(object);
+            case Lock.Add(long object, int field, BoundedAdd add) ->
+                out.u8(2)
+                        .i64(object)
+                        .i32(field)
+                        .i64(add.delta())
+                        .i64(add.least())
+                        .i64(add.most());
         }
     }
 
     void read(Reader in) {
-        for (int left = in.count(TransactionId.BYTES); left > 0; left--) {
-            Prepared owner = new Prepared(TransactionId.read(in), in.u16(), in.u16());
-            prepared.put(owner.id, owner);
-            addLargeBytes(owner, in.i32());
-            for (int more = in.count(16); more > 0; more--) add(owner, new Lock(in.i64(), in.i64()));
-            for (int more = in.count(17); more > 0; more--)
-                add(owner, new ChannelLock(ChannelLock.Kind.CODES.read(in), in.i64(), in.i64()));
-        }
+        for (int left = in.count(TransactionId.BYTES); left > 0; left--)
+            add(new Prepared(
+                    TransactionId.read(in),
+                    in.u16(),
+                    in.u16(),
+                    in.list(LockTable::readLock),
+                    Effects.read(in),
+                    in.i64()));
+    }
+
+    private static Lock readLock(Reader in) {
+        return switch (in.u8()) {
+            case 0 -> new Lock.Shared(in.i64(), in.i32());
+            case 1 -> new Lock.Exclusive(in.i64());
+            case 2 -> new Lock.Add(in.i64(), in.i32(), BoundedAdd.read(in));
+            default -> throw new MalformedException("unknown kind of lock");
+        };
     }
 }

@@ -12,8 +12,8 @@ import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 
 /**
- * Every change that a request makes to objects goes through here, so that all can be taken back
- * if a later operation of the request fails. What the barrier kept is not taken back, which only errs on the side
+ * Says what a request may do to an object. Every change that a batch makes goes through here too, so that all can be taken back
+ * if a later operation fails. What the barrier kept is not taken back, which only errs on the side
  * of keeping.
  */
 final class Mutator {
@@ -28,6 +28,7 @@ final class Mutator {
     private final ShardCollector collector;
     private final UndoLog undo;
     private final LockTable locks;
+    private final ClaimTable claims;
     private long limitBytes;
     private long overdraftBytes;
 
@@ -39,11 +40,9 @@ final class Mutator {
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
 
-    /** What its before-images have cost. The bound on locked bytes is their limit, so a write's is the same on any shard. */
-    private int copiedBytes;
-
-    Mutator(Heap heap, ShardCollector collector, LockTable locks) {
+    Mutator(Heap heap, ShardCollector collector, LockTable locks, ClaimTable claims) {
         this.locks = locks;
+        this.claims = claims;
         this.heap = heap;
         this.collector = collector;
         this.undo = new UndoLog(heap);
@@ -55,6 +54,24 @@ final class Mutator {
 
     long limitBytes() {
         return limitBytes;
+    }
+
+    /** How large the heap may grow just now. X5: a decision can't be refused, so its room is kept for it. */
+    private long mostBytes() {
+        return limitBytes + overdraftBytes - locks.reservedBytes();
+    }
+
+    long roomBytes() {
+        return mostBytes() - heap.bytes();
+    }
+
+    /** What does not grow always has room. */
+    void checkRoomFor(long bytes) {
+        if (bytes > 0 && bytes > roomBytes()) throw full();
+    }
+
+    RequestFailure full() {
+        return new RequestFailure(Outcome.HEAP_FULL, limitBytes);
     }
 
     /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
@@ -92,12 +109,54 @@ final class Mutator {
         return Refs.slot(ref);
     }
 
-    /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
-    int writable(long ref) {
-        int slot = readable(ref);
-        if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
+    /** The slot of an object that nothing but a pending add (X10) keeps from migrating. */
+    int movable(long ref) {
+        int slot = unfrozen(ref);
         locks.checkUnread(ref);
         return slot;
+    }
+
+    /** The slot of an object whose fields a program may set. */
+    int editable(long ref, boolean ignoresClaims) {
+        return checkMutable(ref, movable(ref), ignoresClaims);
+    }
+
+    /** X10: the same for an add, which has to wait only for the readers of its own field. */
+    int addable(long ref, boolean ignoresClaims) {
+        return checkMutable(ref, unfrozen(ref), ignoresClaims);
+    }
+
+    /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
+    private int unfrozen(long ref) {
+        int slot = readable(ref);
+        if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
+        if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
+        return slot;
+    }
+
+    private int checkMutable(long ref, int slot, boolean ignoresClaims) {
+        if (ObjectLayout.isImmutable(heap.header(slot))) throw new RequestFailure(Refs.format(ref) + " is immutable");
+        if (!ignoresClaims) claims.checkUnclaimed(ref);
+        return slot;
+    }
+
+    /** Returns a reference that is to be stored. Only this shard's can be checked: a forged one to another fails when it is followed. */
+    long storable(long ref) {
+        boolean isValid = heap.isLocal(ref)
+                ? heap.contains(ref) || heap.isLost(ref)
+                : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY && !Refs.isName(ref);
+        if (!isValid) throw missing(ref);
+        return ref;
+    }
+
+    /** The same for each reference of a valid image. */
+    void checkStorable(byte[] image, int at) {
+        for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
+            storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
+    }
+
+    static RequestFailure filledAlready(long ref) {
+        return new RequestFailure(Refs.format(ref) + " has been filled already");
     }
 
     RequestFailure missing(long ref) {
@@ -107,22 +166,20 @@ final class Mutator {
     }
 
     long create() {
-        if (!heap.hasRoomToCreate(limitBytes + overdraftBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToCreate(mostBytes())) throw full();
         long ref = undo.create();
         collector.onAllocate(Refs.slot(ref));
         return ref;
     }
 
-    /** Gives a blank object its image. Even one that this request has just made may be filled already, by a guessed reference. */
+    /** Gives a blank object its image. */
     void fill(int slot, byte[] image, int at, int size) {
-        if (heap.type(slot) != ObjectLayout.BLANK)
-            throw new RequestFailure(Refs.format(heap.refAt(slot)) + " has been filled already");
+        if (heap.type(slot) != ObjectLayout.BLANK) throw filledAlready(heap.refAt(slot));
         replace(slot, image, at, size);
     }
 
     private void replace(int slot, byte[] image, int at, int size) {
-        if (!heap.hasRoomToReplace(slot, size, limitBytes + overdraftBytes))
-            throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToReplace(slot, size, mostBytes())) throw full();
         collector.edges().replace(undo, slot, image, at, size);
     }
 
@@ -178,16 +235,6 @@ final class Mutator {
         endRewrite(slot);
     }
 
-    /** Makes a copy of an object, with another type. */
-    long copy(int slot, int type) {
-        byte[] image = beginRewrite(slot);
-        Bytes.putI64(image, 0, ObjectLayout.withType(Bytes.i64(image, 0), type));
-        copiedBytes += before.length();
-        long copy = create();
-        replace(Refs.slot(copy), image, 0, before.length());
-        return copy;
-    }
-
     /** Returns the object's image. Its next one is to be written to {@link #scratch}. */
     private byte[] beginRewrite(int slot) {
         charge(0);
@@ -222,9 +269,8 @@ final class Mutator {
     /** Ends a request, making its changes final. Returns its work, in bytes. */
     int finish() {
         undo.commit();
-        int spentBytes = workBytes + copiedBytes;
+        int spentBytes = workBytes;
         workBytes = 0;
-        copiedBytes = 0;
         if (spentBytes > 64 << 10) {
             before = new Writer();
             scratch = new Writer();

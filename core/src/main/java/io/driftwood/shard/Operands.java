@@ -7,7 +7,6 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /** Reads the references in one request, turning names into the objects that it creates. */
@@ -17,7 +16,6 @@ final class Operands {
 
     private final Heap heap;
     private final Mutator mutator;
-    private final Writer posted = new Writer();
 
     /** The object for each name. One that is used before its ALLOCATE is made then, blank. */
     private long[] named = new long[16];
@@ -91,20 +89,14 @@ final class Operands {
         return resolve(in.i64());
     }
 
-    /** Only this shard's references can be checked. A forged one to another shard fails when it is followed. */
     private long resolve(long ref) {
-        if (Refs.isName(ref)) return make(Refs.slot(ref));
-        boolean isValid = heap.isLocal(ref)
-                ? heap.contains(ref) || heap.isLost(ref)
-                : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY;
-        if (!isValid) throw mutator.missing(ref);
-        return ref;
+        return Refs.isName(ref) ? make(Refs.slot(ref)) : mutator.storable(ref);
     }
 
     /** Gives a blank object the image that comes next in the request. */
     void fill(int slot, Reader in) {
         int at = in.position();
-        int size = skipUserImage(in);
+        int size = Shapes.skipUserImage(in);
         mutator.fill(slot, in.array(), at, size);
         resolveFields(slot, in.array(), at);
     }
@@ -112,10 +104,7 @@ final class Operands {
     /** The same, for an object that has an image already. */
     void setImage(int slot, Reader in) {
         int at = in.position();
-        int size = skipUserImage(in);
-        long header = Bytes.i64(in.array(), at);
-        if (ObjectLayout.type(header) != heap.type(slot) || ObjectLayout.isImmutable(header))
-            throw new RequestFailure("an object cannot change its type, or become immutable");
+        int size = Shapes.skipReplacement(heap.header(slot), in);
         mutator.setImage(slot, in.array(), at, size);
         resolveFields(slot, in.array(), at);
     }
@@ -127,27 +116,5 @@ final class Operands {
             long ref = resolve(given);
             if (ref != given) mutator.bind(slot, field, ref);
         }
-    }
-
-    /** The image that comes next, for another shard's blank, with references in place of its names. */
-    Writer posted(Reader in) {
-        int at = in.position();
-        int size = skipUserImage(in);
-        if (size > ObjectLayout.BLANK_BYTES)
-            throw new RequestFailure("an image of " + size + " bytes is too large to post");
-        byte[] image = posted.truncate(0).raw(in.array(), at, size).array();
-        for (int field = 0; field < ObjectLayout.refs(Bytes.i64(image, 0)); field++) {
-            int offset = ObjectLayout.refOffset(field);
-            Bytes.putI64(image, offset, resolve(Bytes.i64(image, offset)));
-        }
-        return posted;
-    }
-
-    private static int skipUserImage(Reader in) {
-        int at = in.position();
-        int size = ObjectLayout.skip(in);
-        int type = ObjectLayout.type(Bytes.i64(in.array(), at));
-        if (type > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure("type " + type + " is the runtime's");
-        return size;
     }
 }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * is on its way is at rest here, as in a migration (T4).
  */
 final class Outbox {
+    /** What comes before the image in an object's delivery. */
+    static final int OBJECT_HEAD_BYTES = 1 + Long.BYTES;
+
     /** Buffers are kept for use again while they come to no more than this in all. */
     private static final int KEPT_BYTES = 512 << 10;
 
@@ -105,31 +108,39 @@ final class Outbox {
         return queue;
     }
 
-    /** X3. One destination that is down must leave room for the others. */
-    boolean hasRoomForObject(int destination) {
-        return bytes < Limit.OUTBOX_BYTES.max()
-                && queue(destination).deliveries.length() < Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max();
+    /**
+     * X3. One destination that is down must leave room for the others.
+     *
+     * @param earlierBytes what the same request is to add first
+     */
+    boolean hasRoomForObject(int destination, int earlierBytes) {
+        int most = Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max() - earlierBytes;
+        return bytes < most
+                || bytes + earlierBytes < Limit.OUTBOX_BYTES.max()
+                        && queue(destination).deliveries.length() < most;
     }
 
-    /** Returns what takes it back. The image has no names in it. */
-    Runnable addObject(long blank, byte[] image, int size) {
+    void addObject(long blank, byte[] image, int at, int size) {
         Queue queue = queue(Refs.shard(blank));
-        int at = queue.deliveries.length();
+        long position = queue.end();
+        int to = queue.deliveries.reserve(OBJECT_HEAD_BYTES + size);
+        byte[] deliveries = queue.deliveries.array();
+        deliveries[to] = (byte) DeliveryKind.OBJECT.code();
+        Bytes.putI64(deliveries, to + 1, blank);
+        System.arraycopy(image, at, deliveries, to + OBJECT_HEAD_BYTES, size);
+        added(queue, to, false);
+        // Only a leader serves reads, and collects locally.
+        if (listener == null) return;
         index[hash(blank)] = blank;
-        index[hash(blank) + 1] = queue.end();
-        queue.deliveries.code(DeliveryKind.OBJECT).i64(blank).raw(image, 0, size);
+        index[hash(blank) + 1] = position;
         // L1. The object will point to these from another shard, and its program exports only what is not ours.
-        for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
-            collector.export(Bytes.i64(image, ObjectLayout.refOffset(field)));
-        added(queue, at, false);
-        return () -> {
-            index[hash(blank)] = Refs.NULL;
-            truncate(queue, at);
-        };
+        for (int field = ObjectLayout.refs(Bytes.i64(image, at)) - 1; field >= 0; field--)
+            collector.export(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
 
-    boolean hasRoomForDecision(int destination) {
-        return decisions < Limit.UNDELIVERED_DECISIONS.max()
+    /** @param earlier how many the same request is to add first, for other destinations */
+    boolean hasRoomForDecision(int destination, int earlier) {
+        return decisions + earlier < Limit.UNDELIVERED_DECISIONS.max()
                 && queue(destination).decided.size() < Limit.PREPARED_TRANSACTIONS.max();
     }
 
@@ -138,18 +149,13 @@ final class Outbox {
         return queue(destination).decided.contains(transaction);
     }
 
-    /** Returns what takes it back. */
-    Runnable addDecision(int destination, TransactionId transaction, DeliveryKind decision) {
+    void addDecision(int destination, TransactionId transaction, DeliveryKind decision) {
         Queue queue = queue(destination);
         int at = queue.deliveries.length();
         check(queue.decided.add(transaction), "X6: a transaction is decided once");
         decisions++;
         transaction.write(queue.deliveries.code(decision));
         added(queue, at, true);
-        return () -> {
-            forget(queue, transaction);
-            truncate(queue, at);
-        };
     }
 
     private void added(Queue queue, int at, boolean isDecision) {
@@ -158,18 +164,12 @@ final class Outbox {
         if (listener != null) listener.added(queue, isDecision);
     }
 
-    private void truncate(Queue queue, int length) {
-        bytes -= queue.deliveries.length() - length;
-        queue.deliveries.truncate(length);
-        trim(queue);
-    }
-
     private void countBuffer(Queue queue) {
         bufferBytes += queue.deliveries.array().length - queue.bufferBytes;
         queue.bufferBytes = queue.deliveries.array().length;
     }
 
-    /** M1. Hundreds of destinations could each keep a buffer that was once large, if only in a request that failed. */
+    /** M1. Hundreds of destinations could each keep a buffer that was once large. */
     private void trim(Queue queue) {
         int length = queue.deliveries.length();
         if (bufferBytes <= KEPT_BYTES || queue.bufferBytes <= 4 * length) return;
@@ -191,7 +191,9 @@ final class Outbox {
         if (collector.boundary().lacksShard(destination)) collector.forgetBoundary();
         int count = (int) (position - queue.start);
         byte[] array = queue.deliveries.array();
-        for (in.wrap(array, 0, count); in.hasMore(); ) {
+        // As a rule nobody needs to hear of what goes, and it is not even read.
+        boolean mustRead = !queue.decided.isEmpty() || collector.barrier().watchesTransit();
+        for (in.wrap(array, 0, mustRead ? count : 0); in.hasMore(); ) {
             if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, endTransit);
             else forget(queue, TransactionId.read(in));
         }
@@ -239,7 +241,7 @@ final class Outbox {
         Queue queue = byDestination.get(Refs.shard(ref));
         long position = index[hash(ref) + 1];
         if (queue == null || position < queue.start) return false;
-        queue.from(position, image).skip(1 + Long.BYTES);
+        queue.from(position, image).skip(OBJECT_HEAD_BYTES);
         return true;
     }
 

@@ -140,6 +140,7 @@ final class PathWalker {
 
     /** What a program may see of an object. */
     void image(int slot) {
+        if (state.locks.hasAdds()) state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
         if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
         else results.image(slot);
     }
@@ -159,10 +160,8 @@ final class PathWalker {
         return ABSENT;
     }
 
-    /** T2: the references in the runtime's own objects are not for programs. */
-    int refCount(int place) {
-        long header = place >= 0 ? heap.header(place) : Bytes.i64(reply(), ~place);
-        return ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE ? 0 : ObjectLayout.refs(header);
+    private int refCount(int place) {
+        return Shapes.visibleRefs(place >= 0 ? heap.header(place) : Bytes.i64(reply(), ~place));
     }
 
     private long ref(int place, int field) {

@@ -1,20 +1,33 @@
 package io.driftwood.shard;
 
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.BitSet;
 import java.util.List;
-import java.util.TreeSet;
 
 /** What a shard knows of the others. Its members' maps differ, so the log says. It is replicated. */
 final class Peers {
     /** The shards that are known to be open, which they then are for the cluster's life. */
-    private final TreeSet<Integer> open = new TreeSet<>();
+    private final BitSet open = new BitSet();
 
+    private final int self;
     private int rootShard;
 
+    Peers(int self) {
+        this.self = self;
+    }
+
+    /** What is sent to another shard is repeated until it is answered, so it must be one that exists. Returns it. */
+    int checkOther(int shard) {
+        if (shard == self) throw new RequestFailure("shard " + shard + " is this one");
+        if (!isOpen(shard)) throw new RequestFailure(Outcome.BUSY);
+        return shard;
+    }
+
     boolean isOpen(int shard) {
-        return open.contains(shard);
+        return open.get(shard);
     }
 
     /** A founded cluster may lack shards that the former one had. */
@@ -40,13 +53,13 @@ final class Peers {
     }
 
     void write(Writer out) {
-        out.u16(rootShard).list(open, (shard, to) -> to.u16(shard));
+        out.u16(rootShard).list(open.stream().boxed().toList(), (shard, to) -> to.u16(shard));
     }
 
     /** Adds a record, or all that was written. A new leader's map may be older than the last one's. */
     void read(Reader in) {
         int named = in.u16();
         if (named != 0) rootShard = named;
-        for (int left = in.count(2); left > 0; left--) open.add(in.u16());
+        for (int left = in.count(2); left > 0; left--) open.set(in.u16());
     }
 }

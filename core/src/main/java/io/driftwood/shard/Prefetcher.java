@@ -8,6 +8,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 
 /**
  * Pulls into the cache what some requests are about to touch. Run one by one, a request waits for memory twice at every
@@ -54,12 +55,14 @@ final class Prefetcher {
     }
 
     private void addRequest(Reader request) {
+        RequestKind kind = RequestKind.read(request);
+        if (kind != null) kind.skipHead(request);
         while (request.hasMore()) {
             switch (Op.read(request)) {
                 case READ, VISIT -> note(request.i64());
                 case FOLLOW -> addPath(request);
                 case ALLOCATE -> addImage(request);
-                case FILL, POST -> {
+                case SET_IMAGE -> {
                     note(request.i64());
                     addImage(request);
                 }
@@ -74,7 +77,9 @@ final class Prefetcher {
                 }
                 case EXPECT_TYPE -> addTarget(request, 2);
                 case CAS_LONG -> addTarget(request, 20);
+                case ADD_WITHIN -> addTarget(request, 28);
                 case SET_BYTES,
+                        EXPECT_BYTES,
                         SWAP_BYTES,
                         CAS_BYTES,
                         GROW,

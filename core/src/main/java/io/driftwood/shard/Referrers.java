@@ -75,7 +75,7 @@ final class Referrers {
         state.outgoing.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.incoming.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.outbox.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
-        state.locks.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
+        state.participant.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
         reports.forEach((program, held) -> {
             if (state.collector.isFenced(program)) return;
             for (long[] refs : held) for (long ref : refs) offer(ref, Referrer.Kind.PROGRAM, program, "");

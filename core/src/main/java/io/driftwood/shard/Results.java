@@ -6,6 +6,7 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -112,5 +113,17 @@ final class Results {
         int from = heap.blobOffset(slot, blob);
         int length = heap.blobOffset(slot, blob + 1) - from;
         heap.copy(slot, from, length, out.i32(length));
+    }
+
+    void leased(RefWord blanks) {
+        blanks.write(out);
+        if (clientRoots != null) clientRoots.add(blanks, number);
+    }
+
+    /** As {@link #checkSize} would after so many more, for a request that can't take back what it does. */
+    void checkRoomFor(int bytes) {
+        int at = out.reserve(bytes);
+        checkSize();
+        out.truncate(at);
     }
 }

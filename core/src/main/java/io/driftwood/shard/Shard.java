@@ -293,6 +293,7 @@ public final class Shard implements StateMachine {
                 + state.sessions.quota.allowedBytes()
                 + state.channels.leases.bytes()
                 + state.pins.bytes()
+                + state.locks.bytes()
                 + state.outbox.bytes();
     }
 

@@ -28,7 +28,9 @@ final class ShardState implements RootProvider {
     final Outbox outbox;
     final TransactionHome home;
     final TransactionParticipant participant;
-    final Peers peers = new Peers();
+    final Peers peers;
+    final NamedRoots roots;
+    final ShardParts parts;
     final FoundingState founding = new FoundingState();
 
     private final ShardObserver observer;
@@ -46,15 +48,18 @@ final class ShardState implements RootProvider {
         heap = new Heap(id);
         collector = new ShardCollector(
                 heap, this, new GcContext(context.loop(), context.routes(), context.settings(), context.turn()));
-        mutator = new Mutator(heap, collector, locks);
+        mutator = new Mutator(heap, collector, locks, claims);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator, locks);
         outgoing = new OutgoingMigrations(heap, collector, mutator);
         incoming = new IncomingMigrations(heap, collector, mutator);
+        peers = new Peers(id);
+        roots = new NamedRoots(id, pins, peers, locks, claims, collector.barrier());
+        parts = new ShardParts(heap, collector, mutator, locks, claims, roots, channels, peers);
         outbox = new Outbox(collector);
-        home = new TransactionHome(collector, mutator, outbox);
-        participant = new TransactionParticipant(heap, collector, mutator, locks, channels);
+        home = new TransactionHome(collector, outbox);
+        participant = new TransactionParticipant(parts);
     }
 
     void applyHeader(Reader entry) {
@@ -89,7 +94,7 @@ final class ShardState implements RootProvider {
         outgoing.forEachPin(pin);
         incoming.forEachPin(pin);
         outbox.forEachPin(pin);
-        locks.forEachPin(pin);
+        participant.forEachPin(pin);
     }
 
     @Override

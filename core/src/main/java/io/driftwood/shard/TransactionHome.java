@@ -5,7 +5,6 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
@@ -21,7 +20,6 @@ import java.util.TreeMap;
  */
 final class TransactionHome {
     private final ShardCollector collector;
-    private final Mutator mutator;
     private final Outbox outbox;
     /**
      * X7: for each program, the number up to which it can commit no more here. That aborts its older attempts along with
@@ -29,25 +27,23 @@ final class TransactionHome {
      */
     private final TreeMap<Integer, Long> abortedThrough = new TreeMap<>();
 
-    TransactionHome(ShardCollector collector, Mutator mutator, Outbox outbox) {
+    TransactionHome(ShardCollector collector, Outbox outbox) {
         this.collector = collector;
-        this.mutator = mutator;
         this.outbox = outbox;
     }
 
-    /** X1: the image is to fill a blank on another shard. */
-    void post(long blank, Writer image) {
-        if (!outbox.hasRoomForObject(Refs.shard(blank))) throw new RequestFailure(Outcome.OUTBOX_FULL);
-        mutator.onRollback(outbox.addObject(blank, image.array(), image.length()));
-    }
-
-    /** X6: if the request succeeds, its entry is the commit point. */
-    void commit(TransactionId id, int participant) {
+    void checkCommit(TransactionId id, int[] participants) {
         // X7. A participant has been told that it aborted, and has let go of its locks.
         if (id.number() <= abortedThrough.getOrDefault(id.program(), 0L)) throw new RequestFailure(Outcome.ABORTED);
-        if (outbox.hasDecision(participant, id)) throw new RequestFailure("that transaction has been decided already");
-        if (!outbox.hasRoomForDecision(participant)) throw RequestFailure.busy(Limit.UNDELIVERED_DECISIONS);
-        mutator.onRollback(outbox.addDecision(participant, id, DeliveryKind.COMMIT));
+        for (int i = 0; i < participants.length; i++) {
+            if (outbox.hasDecision(participants[i], id))
+                throw new RequestFailure("that transaction has been decided already");
+            if (!outbox.hasRoomForDecision(participants[i], i)) throw RequestFailure.busy(Limit.UNDELIVERED_DECISIONS);
+        }
+    }
+
+    void commit(TransactionId id, int[] participants) {
+        for (int participant : participants) outbox.addDecision(participant, id, DeliveryKind.COMMIT);
     }
 
     /**
@@ -57,7 +53,7 @@ final class TransactionHome {
     void applyInquiry(InquireMessage inquiry) {
         int participant = inquiry.participant();
         for (TransactionId id : inquiry.transactions()) {
-            if (outbox.hasDecision(participant, id) || !outbox.hasRoomForDecision(participant)) continue;
+            if (outbox.hasDecision(participant, id) || !outbox.hasRoomForDecision(participant, 0)) continue;
             if (!collector.isFenced(id.program())) abortedThrough.merge(id.program(), id.number(), Math::max);
             outbox.addDecision(participant, id, DeliveryKind.ABORT);
         }

@@ -2,88 +2,47 @@ package io.driftwood.shard;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Bytes;
-import io.driftwood.wire.LockMode;
 import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TransactionId;
-import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import java.util.function.LongConsumer;
 
-/**
- * This shard's side of transactions whose home is elsewhere: it takes in their new objects (X2), and is a participant in
- * their two-phase commits (X5).
- *
- * <p>A prepare writes in place, behind exclusive locks, and keeps a before-image of each object. So all that can fail
- * has been tried by the time that it answers, and neither decision needs any room.
- */
+/** This shard's side of transactions whose home is elsewhere: it takes in their new objects (X2), and their decisions (X5). */
 final class TransactionParticipant {
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
     private final LockTable locks;
-    private final ChannelQueues channels;
+    private final EffectWriter writer;
 
-    TransactionParticipant(
-            Heap heap, ShardCollector collector, Mutator mutator, LockTable locks, ChannelQueues channels) {
-        this.heap = heap;
-        this.collector = collector;
-        this.mutator = mutator;
-        this.locks = locks;
-        this.channels = channels;
+    TransactionParticipant(ShardParts parts) {
+        this.heap = parts.heap();
+        this.collector = parts.collector();
+        this.mutator = parts.mutator();
+        this.locks = parts.locks();
+        this.writer = new EffectWriter(parts);
     }
 
-    /** The rest of the request is this transaction's. */
-    void prepare(TransactionId id, int home, int patienceMs) {
-        locks.begin(id, home, patienceMs);
-        mutator.onRollback(() -> locks.release(id));
-    }
-
-    void lock(long ref, LockMode mode) {
-        if (mode == LockMode.TO_UNLINK) mutator.withOverdraft(() -> lock(ref, true));
-        else lock(ref, mode == LockMode.EXCLUSIVE);
-    }
-
-    private void lock(long ref, boolean isExclusive) {
-        int slot = mutator.readable(ref);
-        if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE)
-            throw new RequestFailure("a channel takes part in a transaction only by sending and acknowledging");
-        // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
-        if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
-        if (isExclusive && locks.isLocked(ref)) throw locks.locked(ref);
-        long beforeImage = isExclusive ? mutator.copy(slot, ObjectLayout.BEFORE_IMAGE) : Refs.NULL;
-        locks.add(new LockTable.Lock(ref, beforeImage), isExclusive ? heap.imageBytes(slot) : 0);
-    }
-
-    /** Ends a transaction, unless it has ended already. */
+    /** Ends a transaction, unless it has ended already. Its prepare made every check and reserved its room. */
     void decide(TransactionId id, boolean commits) {
         LockTable.Prepared prepared = locks.release(id);
         if (prepared == null) return;
-        for (LockTable.ChannelLock lock : prepared.channelLocks) {
-            channels.decide(lock, commits);
-            collector.barrier().onUnpin(lock.channel());
-            collector.barrier().onUnpin(lock.cell());
-        }
-        for (LockTable.Lock lock : prepared.locks) {
-            if (!lock.isExclusive()) continue;
-            int before = Refs.slot(lock.beforeImage());
-            int slot = Refs.slot(lock.object());
-            // A lock keeps nothing alive, so an object that became garbage meanwhile may have gone.
-            Writer former = !commits && heap.contains(lock.object()) ? formerImage(slot, before) : null;
-            collector.edges().spend(before, lock.object());
-            if (former != null) collector.edges().replace(slot, former.array(), 0, former.length());
-            collector.barrier().onUnpin(lock.beforeImage());
-        }
+        if (commits) writer.apply(prepared.effects);
+        else writer.abort(prepared.effects);
+        mutator.finish();
     }
 
-    private Writer formerImage(int slot, int before) {
-        Writer image = new Writer(heap.imageBytes(before));
-        heap.copyImage(before, image);
-        Bytes.putI64(image.array(), 0, ObjectLayout.withType(heap.header(before), heap.type(slot)));
-        return image;
+    /**
+     * X5. The home may have committed, and its program have let go of what the effects will store.
+     *
+     * <p>These pins need no barrier when they go. Each trace takes all that there are at its first instant, and nobody can read one.
+     * Those that come later are a program's stores, which neither trace has to see.
+     */
+    void forEachPin(LongConsumer pin) {
+        for (LockTable.Prepared prepared : locks.prepared()) writer.forEachRef(prepared.effects, pin);
     }
 
     /** Takes the body of a DELIVER frame, which was checked before it was logged. */
@@ -97,11 +56,13 @@ final class TransactionParticipant {
         }
     }
 
-    /** X2. It has its room already. A repeat must change nothing, for the object may have been written to since. */
+    /**
+     * X2. A repeat must change nothing, for the object may have been written to since. An image that is larger than its blank's
+     * room is passed over too, which harms only the program that lied about its size.
+     */
     private void fill(long blank, Reader image) {
         int at = image.position();
         int size = ObjectLayout.skip(image);
-        if (heap.contains(blank) && heap.type(Refs.slot(blank)) == ObjectLayout.BLANK)
-            collector.edges().replace(Refs.slot(blank), image.array(), at, size);
+        if (size <= heap.blankRoom(blank)) heap.fill(Refs.slot(blank), image.array(), at, size);
     }
 }

@@ -139,7 +139,7 @@ final class Watches {
         }
     }
 
-    /** It pays no heed to locks. A prepare's write wakes the program, whose read then waits for the decision (X7). */
+    /** It pays no heed to locks. A prepared write wakes the program when its decision comes (X5). */
     private boolean holds(Condition condition) {
         if (workBytes > Condition.MAX_WORK_BYTES || !heap.contains(condition.object())) return false;
         workBytes += Condition.WORK_BYTES_PER_CHECK + condition.key().length;

@@ -41,7 +41,7 @@ class ShiftedEdgesTest {
             Set<Long> lost = new HashSet<>(before);
             after.forEach(lost::remove);
 
-            Set<Long> told = round % 2 == 0 ? toldByReplacing(before, after) : toldBySpending(before, after);
+            Set<Long> told = round % 2 == 0 ? toldByReplacing(before, after) : pinnedByPreparing(before, after);
             assertTrue(told.containsAll(lost), "round " + round);
             assertTrue(told.size() <= lost.size() + 100 * edits, told.size() + " told, of " + lost.size() + " lost");
         }
@@ -70,10 +70,11 @@ class ShiftedEdgesTest {
         return toldBy(() -> edges.replace(slot, image, 0, image.length));
     }
 
-    private Set<Long> toldBySpending(List<Long> before, List<Long> after) {
-        int beforeImage = Refs.slot(allocate(before));
-        long object = allocate(after);
-        return toldBy(() -> edges.spend(beforeImage, object));
+    /** X5: the same search finds what a prepared image has that its object lacks. */
+    private Set<Long> pinnedByPreparing(List<Long> prepared, List<Long> present) {
+        Set<Long> pinned = new HashSet<>();
+        edges.forEachNewRef(allocate(present), image(prepared), 0, pinned::add);
+        return pinned;
     }
 
     private Set<Long> toldBy(Runnable change) {

@@ -161,6 +161,7 @@ final class FramePattern {
             case "u16" -> Integer.toString(Short.toUnsignedInt(in.getShort()));
             case "i32" -> Integer.toString(in.getInt());
             case "i64" -> Long.toString(in.getLong());
+            case "word" -> Long.toString(onlyBlank(in));
             case "string" -> text(in, size(in));
             case "text" -> text(in, encode(field, variables).length);
             case "..." -> text(in, in.remaining());
@@ -173,6 +174,15 @@ final class FramePattern {
                 ? found.equals(range[0])
                 : number(range[0]) <= number(found) && number(found) <= number(range[range.length - 1]);
         if (!fits) throw new Mismatch(at, field.token() + " is " + found);
+    }
+
+    /** The reference that a leased word stands for. It is of the group that the frame is from. */
+    private static long onlyBlank(ByteBuffer in) throws Mismatch {
+        long word = in.getInt();
+        long generation = in.getInt();
+        long mask = in.getLong();
+        if (Long.bitCount(mask) != 1) throw new Mismatch(in.position() - 8, "the mask is " + mask);
+        return (long) in.getShort(1) << 50 | (64 * word + Long.numberOfTrailingZeros(mask)) << 24 | generation;
     }
 
     private static int size(ByteBuffer in) throws Mismatch {

@@ -11,6 +11,7 @@ import io.driftwood.node.Conversation.Statement;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.RequestKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -32,6 +33,8 @@ class GoldenFramesTest {
         String script = script("operations");
         for (Op op : Op.values())
             assertTrue(script.contains(" " + op + "=" + op.code() + " "), "operations.txt lacks " + op);
+        for (RequestKind kind : RequestKind.values())
+            assertTrue(script.contains(" " + kind + "=" + kind.code() + " "), "operations.txt lacks " + kind);
     }
 
     @Test

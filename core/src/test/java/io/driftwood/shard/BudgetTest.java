@@ -185,8 +185,7 @@ class BudgetTest {
         rig.barrierOn(1);
         int slots = 16 << 20;
         rig.setLimit(LIMIT_BYTES + (long) slots * ObjectLayout.BLANK_BYTES);
-        for (int made = 0; made < slots; made += 4096)
-            rig.results(new Writer().code(Op.RESERVE).u16(4096));
+        for (int made = 0; made < slots; made += 4096) rig.results(CommitRequests.leaseUnsized(4096));
         rig.trace(1);
         long bitmapBytes = javaHeapBytes() - withTables;
         assertTrue(bitmapBytes < 2L * slots * 12 / 8, () -> bitmapBytes + " bytes");
@@ -343,7 +342,7 @@ class BudgetTest {
     void clientRootsPastTheBudgetBecomeExportsAndAreNotFreed() {
         int programs = 50;
         for (int program = 2; program < 2 + programs; program++) {
-            write(program, 1, List.of(new Writer().code(Op.RESERVE).u16(4096)));
+            write(program, 1, List.of(CommitRequests.leaseUnsized(4096)));
             rig.settle();
         }
         assertTrue(usage(Use.CLIENT_ROOTS).refusals() > 0);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.GcCommand;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X1 to X7 at one shard: the races and the limits that the simulator's seeds seldom reach, or never. */
 class CommitRacesTest {
@@ -133,24 +136,27 @@ class CommitRacesTest {
         assertEquals(0, rig.poll().boundary());
     }
 
-    /** The mark has seen the object as the prepare left it, and has yet to come to the before-image. */
-    @Test
-    void g1WhatAnAbortPutsBackIsMarked() {
+    /** The mark may have passed the object before its decision, or not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void g1WhatADecisionLeavesInAnObjectIsMarked(boolean commits) {
         try (Rig slow = new Rig(
                 1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64, 1L << 30))) {
             for (int slices = 0; slices < 12; slices++) {
-                long object = slow.allocate(Rig.REMOTE);
+                long object = slow.allocate(commits ? Refs.NULL : Rig.REMOTE);
                 slow.setRoot(object);
-                slow.results(prepare(++number, true, object)
+                slow.results(CommitRequests.prepare(++number)
                         .code(Op.SET_REF)
                         .i64(object)
                         .i32(0)
-                        .i64(Refs.NULL));
+                        .i64(commits ? Rig.REMOTE : Refs.NULL));
                 slow.barrierOn(number);
                 slow.collects = false;
                 slow.trace(number);
                 for (int i = 0; i < slices; i++) slow.leader.slice();
-                slow.fromOtherShard(MessageType.DELIVER, decision(DeliveryKind.ABORT, number));
+                slow.fromOtherShard(
+                        MessageType.DELIVER,
+                        CommitRequests.decision(commits ? DeliveryKind.COMMIT : DeliveryKind.ABORT, number));
                 slow.collects = true;
                 slow.settle();
                 assertTrue(slow.acknowledgeMarks().contains(Rig.REMOTE), "after " + slices + " slices");
@@ -159,13 +165,14 @@ class CommitRacesTest {
         }
     }
 
-    /** The other shard's mark is not logged, since the prepare's edge had marked its target already. */
+    /** The other shard's mark is not logged, since the prepare's pin had marked its target already. */
     @Test
     void g8WhatOnlyAnAbortedWriteHadMarkedIsFoundByTheNextLeader() {
         long target = rig.allocate();
         long object = rig.allocate(Refs.NULL);
         rig.setRoot(object);
-        rig.results(prepare(1, true, object).code(Op.SET_REF).i64(object).i32(0).i64(target));
+        rig.results(
+                CommitRequests.prepare(1).code(Op.SET_REF).i64(object).i32(0).i64(target));
         rig.barrierOn(1);
         rig.trace(1);
         Writer mark = new Writer().u16(OTHER_SHARD).i64(1).i64(1).u8(0).longs(new long[] {target});
@@ -183,8 +190,8 @@ class CommitRacesTest {
         long moving = rig.allocate();
         long locked = rig.allocate();
         rig.results(migration(moving));
-        assertEquals(Outcome.FROZEN, outcome(prepare(1, false, moving)));
-        rig.results(prepare(2, false, locked));
+        assertEquals(Outcome.FROZEN, outcome(prepareToRead(1, moving)));
+        rig.results(prepareToRead(2, locked));
         assertEquals(Outcome.LOCKED, outcome(migration(locked)));
     }
 
@@ -230,7 +237,8 @@ class CommitRacesTest {
     void x7LocksOutliveTheirLeaderWhoseSuccessorAsksAndDoesNotLetGo() {
         long target = rig.allocate();
         long object = rig.allocate(target);
-        rig.results(prepare(5, true, object).code(Op.SET_REF).i64(object).i32(0).i64(Refs.NULL));
+        rig.results(
+                CommitRequests.prepare(5).code(Op.SET_REF).i64(object).i32(0).i64(Refs.NULL));
         rig.failOver();
         rig.otherShard.frames.clear();
         pass(200 * MS);
@@ -248,21 +256,21 @@ class CommitRacesTest {
     void x5LocksAreBoundedAndAPrepareOverTheBoundLeavesNone() {
         long[] objects = LongStream.generate(rig::allocate).limit(128).toArray();
         int prepares = Limit.LOCKS.max() / objects.length;
-        for (int i = 1; i < prepares; i++) rig.results(prepare(i, false, objects));
-        rig.results(prepare(prepares, false, objects[0]));
-        assertBusy(Limit.LOCKS, prepare(prepares + 1, false, objects));
+        for (int i = 1; i < prepares; i++) rig.results(prepareToRead(i, objects));
+        rig.results(prepareToRead(prepares, objects[0]));
+        assertBusy(Limit.LOCKS, prepareToRead(prepares + 1, objects));
         assertEquals(prepares, rig.leader.preparedTransactions());
         decide(DeliveryKind.ABORT, prepares);
-        rig.results(prepare(prepares + 1, false, objects));
+        rig.results(prepareToRead(prepares + 1, objects));
     }
 
     @Test
     void x5PreparedTransactionsAreBounded() {
         long object = rig.allocate();
-        while (number < Limit.PREPARED_TRANSACTIONS.max()) rig.results(prepare(++number, false, object));
-        assertBusy(Limit.PREPARED_TRANSACTIONS, prepare(++number, false, object));
+        while (number < Limit.PREPARED_TRANSACTIONS.max()) rig.results(prepareToRead(++number, object));
+        assertBusy(Limit.PREPARED_TRANSACTIONS, prepareToRead(++number, object));
         decide(DeliveryKind.COMMIT, 1);
-        rig.results(prepare(number, false, object));
+        rig.results(prepareToRead(number, object));
     }
 
     @Test
@@ -271,13 +279,9 @@ class CommitRacesTest {
         for (int shard = 2; shard <= 5; shard++) {
             for (int i = 0; i < Limit.PREPARED_TRANSACTIONS.max(); i++)
                 assertEquals(Outcome.OK, commit(++number, shard));
-            assertBusy(
-                    Limit.UNDELIVERED_DECISIONS,
-                    new Writer().code(Op.COMMIT).i64(++number).u16(shard));
+            assertBusy(Limit.UNDELIVERED_DECISIONS, CommitRequests.decide(++number, shard));
         }
-        assertBusy(
-                Limit.UNDELIVERED_DECISIONS,
-                new Writer().code(Op.COMMIT).i64(++number).u16(6));
+        assertBusy(Limit.UNDELIVERED_DECISIONS, CommitRequests.decide(++number, 6));
         receive(takeSent().getFirst().ack());
         pass(100 * MS);
         assertEquals(Outcome.OK, commit(number, 6));
@@ -296,7 +300,7 @@ class CommitRacesTest {
 
     private Outcome post(int shard, long... refs) {
         int longs = 60 - refs.length;
-        Writer request = new Writer().code(Op.POST).i64(Refs.of(shard, 100 + blanks++, 1));
+        Writer request = CommitRequests.put(Refs.of(shard, 100 + blanks++, 1));
         request.i64(ObjectLayout.header(0, refs.length, longs, 0));
         for (long ref : refs) request.i64(ref);
         for (int i = 0; i < longs; i++) request.i64(0);
@@ -313,18 +317,17 @@ class CommitRacesTest {
     }
 
     private Outcome commit(long transaction, int participant) {
-        return outcome(new Writer().code(Op.COMMIT).i64(transaction).u16(participant));
+        return outcome(CommitRequests.decide(transaction, participant));
     }
 
-    private static Writer prepare(long transaction, boolean isExclusive, long... objects) {
-        Writer request = new Writer().code(Op.PREPARE).i64(transaction);
-        request.u16(OTHER_SHARD).u16(250).i32(objects.length);
-        for (long object : objects) request.i64(object).bool(isExclusive);
+    private static Writer prepareToRead(long transaction, long... objects) {
+        Writer request = CommitRequests.prepare(transaction);
+        for (long object : objects) CommitWriter.expectType(request, object, 0);
         return request;
     }
 
     private void prepareWrite(long transaction, long object, long value) {
-        rig.results(prepare(transaction, true, object)
+        rig.results(CommitRequests.prepare(transaction)
                 .code(Op.SET_LONG)
                 .i64(object)
                 .i32(0)
@@ -340,14 +343,7 @@ class CommitRacesTest {
     }
 
     private void decide(DeliveryKind decision, long transaction) {
-        rig.fromOtherShard(MessageType.DELIVER, decision(decision, transaction));
-    }
-
-    private static Writer decision(DeliveryKind decision, long transaction) {
-        Writer body = new Writer();
-        new DeliverMessage(OTHER_SHARD, 1, 0).write(body);
-        new TransactionId(1, transaction).write(body.code(decision));
-        return body;
+        rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(decision, transaction));
     }
 
     private void receive(MessageBody message) {

@@ -120,7 +120,7 @@ class FoundingStepsTest {
 
     @Test
     void aNewLeaderSaysAllThatTheShardHasPruned() {
-        long blank = rig.results(new Writer().code(Op.RESERVE).u16(3)).i64();
+        long blank = rig.leaseUnsized(3)[0];
         beginFounding();
         take(FoundingPhase.DROP);
         take(FoundingPhase.SETTLE);

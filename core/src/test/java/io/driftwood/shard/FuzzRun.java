@@ -153,7 +153,10 @@ final class FuzzRun implements ShardObserver {
             if (words.isEmpty())
                 assertArrayEquals(
                         expected.body().toArray(), body, () -> HexFormat.of().formatHex(request));
-            for (Op op : model.completed) counts.merge((outcome == Outcome.OK ? "" : "undone ") + op, 1L, Long::sum);
+            String in = model.requestKind == null ? "" : model.requestKind + " ";
+            if (outcome == Outcome.OK && model.requestKind != null) count(model.requestKind);
+            for (Op op : model.completed)
+                counts.merge((outcome == Outcome.OK ? "" : "undone ") + in + op, 1L, Long::sum);
             if (outcome == Outcome.OK && kind == FrameKind.WRITE) noteGarbage();
         }
         assertFalse(reply.hasMore());
@@ -213,10 +216,7 @@ final class FuzzRun implements ShardObserver {
                 List.copyOf(state.objects.keySet()),
                 Arrays.stream(rig.leader.objects()).boxed().toList(),
                 "objects");
-        assertEquals(
-                state.pins().stream().sorted().toList(),
-                Arrays.stream(rig.leader.pins()).sorted().boxed().toList(),
-                "pins");
+        comparePins();
         assertEquals(state.bytes(), rig.leader.sizeBytes(), "bytes");
         state.objects.forEach((ref, object) -> {
             // How a queue is linked is the shard's own business.
@@ -226,6 +226,15 @@ final class FuzzRun implements ShardObserver {
             assertArrayEquals(object.write(new Writer()).toArray(), image.toArray(), () -> Refs.format(ref));
         });
         noteGarbage();
+    }
+
+    private void comparePins() {
+        List<Long> pins =
+                new ArrayList<>(Arrays.stream(rig.leader.pins()).boxed().toList());
+        for (Long pin : model.state.pins()) assertTrue(pins.remove(pin), () -> Refs.format(pin) + " is not pinned");
+        for (var prepared : model.state.transactions.prepared.values())
+            prepared.sparePins().forEach(pins::remove);
+        assertEquals(List.of(), pins, "pins that the model lacks");
     }
 
     private void advanceCycle() {
@@ -294,13 +303,13 @@ final class FuzzRun implements ShardObserver {
         long transaction = random.nextInt(4);
         boolean commits = random.nextBoolean();
         new TransactionId(1, transaction).write(frame.code(commits ? DeliveryKind.COMMIT : DeliveryKind.ABORT));
-        if (state.prepared.containsKey(transaction)) count(Event.DECIDED);
-        state.decide(transaction, commits);
+        if (state.transactions.prepared.containsKey(transaction)) count(Event.DECIDED);
+        state.transactions.decide(transaction, commits);
         if (!state.objects.isEmpty()) {
             long ref = state.objects.lastKey();
             var object = ModelObject.empty(0, 2, random.nextInt(40)).withRef(0, Rig.REMOTE);
             object.write(frame.code(DeliveryKind.OBJECT).i64(ref));
-            if (state.get(ref).type() == ObjectLayout.BLANK) {
+            if (state.get(ref).type() == ObjectLayout.BLANK && object.bytes() <= state.cell(ref)) {
                 state.force(ref, object);
                 count(Event.DELIVERED);
             }

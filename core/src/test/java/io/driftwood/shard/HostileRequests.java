@@ -1,14 +1,23 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Makes up requests, knowing all that the model knows: every reference, a channel's parts, and the references that have
@@ -43,42 +52,143 @@ final class HostileRequests {
     /** One operand in so many is wild. */
     private final int calm;
 
+    /** So many writes in eight are not batches. */
+    private final int commitShare;
+
     // Of the request that is being made.
     private Writer out = new Writer();
     private int allocated;
     private int named;
     private long target;
+    private boolean isBatch;
 
     HostileRequests(SplittableRandom random, ShardModel model) {
         this.random = random;
         this.model = model;
         this.calm = 4 << random.nextInt(6);
-        for (Op op : Op.values())
+        this.commitShare = random.nextInt(7);
+        for (Op op : EnumSet.complementOf(EnumSet.of(Op.PUTS)))
             for (int weight = random.nextInt(4) == 0 ? 8 : random.nextInt(2); weight > 0; weight--) mix.add(op);
+        if (mix.contains(Op.SEND)) mix.addAll(List.of(Op.LEASE, Op.LEASE));
         for (int weight = mix.size() / 5; weight >= 0; weight--) mix.add(Op.ALLOCATE);
     }
 
     byte[] next(FrameKind kind) {
-        boolean mayWrite = kind == FrameKind.WRITE;
         out = new Writer();
         allocated = 0;
         named = 0;
-        if (mayWrite && mix.contains(Op.PREPARE) && random.nextInt(6) == 0) add(Op.PREPARE);
-        for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
-            Op op = mix.get(random.nextInt(mix.size()));
-            if (kind == FrameKind.IMMUTABLE_READ && !isWild()) op = random.nextBoolean() ? Op.READ : Op.FOLLOW;
-            if (mayWrite && !isWild()) prepareFor(op);
-            if (mayWrite || !op.writes() || isWild()) add(op);
-            if ((op == Op.MIGRATE || op == Op.ABORT) && !isWild()) break;
-        }
-        while (allocated < named && !isWild()) add(Op.ALLOCATE);
-        // A failure at the very end has the most to take back.
-        if (random.nextInt(5) == 0) out.code(Op.REDEEM_TICKET).i64(-1);
+        isBatch = kind == FrameKind.WRITE ? random.nextInt(8) >= commitShare : !isWild();
+        if (isBatch) batch(kind);
+        else transaction();
         byte[] request = out.toArray();
         if (request.length == 0 || !isWild()) return request;
         if (random.nextBoolean()) return Arrays.copyOf(request, random.nextInt(request.length));
         request[random.nextInt(request.length)] ^= (byte) (1 << random.nextInt(8));
         return request;
+    }
+
+    private void batch(FrameKind kind) {
+        boolean mayWrite = kind == FrameKind.WRITE;
+        for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
+            Op op = mix.get(random.nextInt(mix.size()));
+            if (kind == FrameKind.IMMUTABLE_READ && !isWild()) op = random.nextBoolean() ? Op.READ : Op.FOLLOW;
+            if (mayWrite && !isWild()) prepareFor(op);
+            if (mayWrite || !op.writes() || isWild()) add(op);
+            if (op == Op.MIGRATE && !isWild()) break;
+        }
+        while (allocated < named && !isWild()) add(Op.ALLOCATE);
+        // A failure at the very end has the most to take back.
+        if (random.nextInt(5) == 0) out.code(Op.REDEEM_TICKET).i64(-1);
+    }
+
+    private void transaction() {
+        int choice = random.nextInt(10);
+        boolean ignoresClaims = random.nextInt(4) == 0;
+        switch (choice) {
+            case 0 -> CommitWriter.abort(out, number(4));
+            case 1, 2 -> CommitWriter.leaseRefs(out, 5 * number(4), number(3), 2 + number(3));
+            case 3, 4, 5 -> CommitWriter.prepare(out, number(4), peer(), 60_000, ignoresClaims);
+            case 6 ->
+                CommitWriter.decide(
+                        out,
+                        number(1000),
+                        IntStream.generate(this::peer)
+                                .limit(isWild() ? random.nextInt(3) : 1)
+                                .toArray(),
+                        ignoresClaims);
+            default -> CommitWriter.commit(out, ignoresClaims);
+        }
+        if (choice > 2) changes(choice > 5);
+    }
+
+    private void changes(boolean mayPost) {
+        List<Long> blanks = new ArrayList<>();
+        for (int left = random.nextInt(4); left > 0; left--) {
+            long blank = isWild() ? anyRef() : existing(type -> type == ObjectLayout.BLANK);
+            if (!Refs.isName(blank) && (!blanks.contains(blank) || isWild())) blanks.add(blank);
+        }
+        for (int left = random.nextInt(6); left > 0; left--) {
+            byte[] guard = apart(() -> add(among(ModelCommit.GUARDS)));
+            if (isWild() || model.run(guard, FrameKind.READ).outcome() == Outcome.OK) out.raw(guard, 0, guard.length);
+        }
+        List<byte[]> edits = new ArrayList<>();
+        ArrayDeque<Long> unsent = new ArrayDeque<>(blanks);
+        for (int left = random.nextInt(1 << random.nextInt(1, 4)); left > 0; left--) {
+            Op op = isWild() ? among(EnumSet.allOf(Op.class)) : among(ModelCommit.EDITS);
+            if (op != Op.SEND) edits.add(apart(() -> add(op)));
+            else if (!unsent.isEmpty()) edits.add(apart(() -> send(isWild() ? unsent.getFirst() : unsent.remove())));
+        }
+        // Leases are rare, so each one is put to use.
+        while (!model.state.channels.leases.isEmpty() && random.nextInt(3) == 0)
+            edits.add(apart(() -> add(Op.ACKNOWLEDGE)));
+        if (!isWild()) edits.sort(Comparator.comparingLong(edit -> edit.length > 8 ? Bytes.i64(edit, 1) : 0));
+        for (byte[] edit : edits) out.raw(edit, 0, edit.length);
+        if (!isWild()) Collections.sort(blanks);
+        if (mayPost ? random.nextInt(4) == 0 : isWild())
+            blanks.add(random.nextInt(blanks.size() + 1), Refs.of(Rig.OTHER_SHARD, 1 << 20, 1));
+        if (!blanks.isEmpty()) CommitWriter.beginPuts(out);
+        for (long blank : blanks) object(0).write(CommitWriter.put(out, blank));
+    }
+
+    private void send(long message) {
+        out.code(Op.SEND);
+        channel().i64(message);
+    }
+
+    /** One of this run's favourites, if it has any among these. */
+    private Op among(Set<Op> ops) {
+        List<Op> chosen = mix.stream().filter(ops::contains).toList();
+        if (chosen.isEmpty()) chosen = List.copyOf(ops);
+        return chosen.get(random.nextInt(chosen.size()));
+    }
+
+    /** Returns what something writes, in place of leaving it in the request. */
+    private byte[] apart(Runnable writing) {
+        int at = out.length();
+        writing.run();
+        byte[] written = Arrays.copyOfRange(out.array(), at, out.length());
+        out.truncate(at);
+        return written;
+    }
+
+    /** Most go to one field, so that escrows meet. Most bounds are near what it holds. */
+    private void addWithin() {
+        var hot = model.state.objects.entrySet().stream()
+                .filter(each -> each.getValue().type() < TABLE
+                        && !each.getValue().longs().isEmpty()
+                        && !each.getValue().isImmutable())
+                .findFirst();
+        long value = 0;
+        if (hot.isPresent() && random.nextBoolean()) {
+            target = hot.get().getKey();
+            value = hot.get().getValue().longs().getFirst();
+            out.i64(target).i32(0);
+        } else {
+            field();
+        }
+        out.i64(isWild() ? random.nextLong() : random.nextInt(-3, 4));
+        out.i64(random.nextBoolean() ? Long.MIN_VALUE : value - number(6));
+        out.i64(random.nextBoolean() ? Long.MAX_VALUE : value + number(6));
     }
 
     private void prepareFor(Op op) {
@@ -103,17 +213,16 @@ final class HostileRequests {
             case GET_REF, GET_LONG, GET_BYTES -> this::field;
             case EXPECT_REF, SET_REF, SWAP_REF -> () -> field().i64(value());
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> () -> field().i64(number(3));
-            case SET_BYTES, SWAP_BYTES -> () -> field().bytes(blob());
+            case EXPECT_BYTES, SET_BYTES, SWAP_BYTES -> () -> field().bytes(blob());
             case CAS_REF -> () -> field().i64(expected()).i64(value());
             case CAS_LONG -> () -> field().i64(number(3)).i64(random.nextLong());
             case CAS_BYTES -> () -> field().bytes(blob()).bytes(blob());
             case GET_ROOT -> this::rootName;
             case LIST_ROOTS -> () -> rootName().i32(number(5));
-            case SWAP_ROOT -> () -> rootName().i64(value());
+            case SET_ROOT, SWAP_ROOT -> () -> rootName().i64(value());
             case CAS_ROOT -> () -> rootName().i64(expected()).i64(value());
             case ALLOCATE -> () -> object(++allocated).write(out);
-            case RESERVE -> () -> out.u16(number(4));
-            case FILL -> this::fill;
+            case ADD_WITHIN -> this::addWithin;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
             case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
@@ -131,13 +240,8 @@ final class HostileRequests {
                 () -> entry().i64(ObjectLayout.header(number(2), number(6), number(6), number(4)));
             case SET_ENTRY, SWAP_ENTRY -> () -> entry().u8(2 + number(8)).i64(value());
             case SET_IMAGE -> this::setImage;
-            case POST ->
-                () -> object(allocated).write(out.i64(isWild() ? anyRef() : Refs.of(Rig.OTHER_SHARD, 1 << 20, 1)));
-            case PREPARE -> this::prepare;
-            case COMMIT -> () -> out.i64(number(1000)).u16(peer());
-            case ABORT -> () -> out.i64(number(4));
             case CLAIM -> this::claim;
-            case IGNORE_CLAIMS -> () -> {};
+            case IGNORE_CLAIMS, PUTS -> () -> {};
         };
     }
 
@@ -198,22 +302,13 @@ final class HostileRequests {
                 .write(out);
     }
 
-    private void prepare() {
-        out.i64(number(4)).u16(peer()).u16(60_000);
-        objectsToReadOrWrite();
-    }
-
     private void claim() {
         out.i64(number(6)).i64(number(3)).u16(number(700));
-        objectsToReadOrWrite();
-    }
-
-    private void objectsToReadOrWrite() {
         int count = random.nextInt(3);
         out.i32(count);
         for (; count > 0; count--) {
             target = isWild() ? anyRef() : existing(type -> type <= ObjectLayout.MAX_USER_TYPE);
-            out.i64(target).u8(random.nextInt(3)); // A LockMode, or a claim's bool.
+            out.i64(target).u8(random.nextInt(3));
         }
     }
 
@@ -254,20 +349,13 @@ final class HostileRequests {
         out.i32(1 + number(5));
     }
 
-    private void fill() {
-        boolean guesses = named > allocated && random.nextBoolean();
-        target = guesses ? model.state.predict(allocated) : existing(type -> type == ObjectLayout.BLANK);
-        out.i64(isWild() ? anyRef() : target);
-        object(allocated).write(out);
-    }
-
     /** Often the same one again, since it takes several operations on one object to confuse a rollback. */
     private Writer target(IntPredicate wanted) {
         int choice = random.nextInt(10);
         if (isWild()) target = anyRef();
         else if (choice < 2 && allocated > 0) target = Refs.name(random.nextInt(allocated));
         else if (choice < 5 && named > allocated) target = model.state.predict(random.nextInt(allocated, named));
-        else if (choice < 7 || out.length() == 1) target = existing(wanted);
+        else if (choice < 7 || out.length() == 1 || !isBatch && Refs.isName(target)) target = existing(wanted);
         return out.i64(target);
     }
 
@@ -296,7 +384,7 @@ final class HostileRequests {
         int choice = random.nextInt(10);
         if (choice < 2) return Refs.NULL;
         if (choice < 3) return Rig.REMOTE;
-        if (choice < 8 && !model.state.objects.isEmpty()) return existing(_ -> true);
+        if ((choice < 8 || !isBatch) && !model.state.objects.isEmpty()) return existing(_ -> true);
         int name = random.nextInt(allocated + 2);
         named = Math.max(named, name + 1);
         return Refs.name(name);

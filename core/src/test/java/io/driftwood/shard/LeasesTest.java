@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -115,12 +116,7 @@ class LeasesTest {
     }
 
     private static Writer preparing() {
-        return new Writer()
-                .code(Op.PREPARE)
-                .i64(TRANSACTION)
-                .u16(Rig.OTHER_SHARD)
-                .u16(8000)
-                .i32(0);
+        return CommitRequests.prepare(TRANSACTION, 8000);
     }
 
     private void decide(DeliveryKind decision) {
@@ -216,7 +212,15 @@ class LeasesTest {
     @Test
     void aPreparedSendHoldsUpOnlyWhatDependsOnTheTail() {
         send(1);
-        results(HOLDER, sending(preparing(), 2, 3));
+        long[] blanks = CommitRequests.blanks(Rig.SHARD, results(HOLDER, CommitRequests.leaseUnsized(2)));
+        Writer prepare = preparing();
+        for (long message : blanks) CommitWriter.send(prepare, channel, message);
+        CommitWriter.beginPuts(prepare);
+        for (int i = 0; i < 2; i++)
+            CommitWriter.put(prepare, blanks[i])
+                    .i64(ObjectLayout.header(0, 0, 1, 0))
+                    .i64(2 + i);
+        results(HOLDER, prepare);
         assertEquals(Outcome.LOCKED, outcome(RIVAL, sending(new Writer(), 4)));
         assertEquals(Outcome.OK, acknowledge(RIVAL, lease(RIVAL, 5, 0).getFirst()));
         assertEquals(Outcome.LOCKED, outcome(RIVAL, leasing(1, 0)));

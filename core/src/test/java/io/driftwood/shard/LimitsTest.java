@@ -187,9 +187,9 @@ class LimitsTest {
         rig.openShards(400);
         long before = javaHeapBytes();
         for (int shard = 2; shard <= 400; shard++) {
-            Writer request = new Writer();
+            Writer request = CommitRequests.commit().code(Op.PUTS);
             for (int slot = 0; slot < 600; slot++) {
-                request.code(Op.POST).i64(Refs.of(shard, slot, 1));
+                request.i64(Refs.of(shard, slot, 1));
                 request.i64(ObjectLayout.header(0, 0, 0, 1)).bytes(new byte[500]);
             }
             assertEquals(Outcome.OUTBOX_FULL, Outcome.read(rig.write(request)));

@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.driftwood.shard.LockTable.Lock;
+import io.driftwood.shard.ModelLock.Mode;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
@@ -55,17 +55,18 @@ final class ModelChannels {
             state.put(channel, state.get(channel).withLong(0, waiting(channel)));
     }
 
-    /** Makes the message's cell, and gives the lock under which it waits to be {@link #decide decided}. */
-    Lock beginSend(long channel, long message) {
+    void checkSend(long channel, long earlier) {
         long capacity = state.get(channel).longs().get(1);
-        long pending = state.locks()
-                .filter(lock -> isSend(lock) && lock.object() == channel)
-                .count();
-        if (waiting(channel) + pending >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
+        if (waiting(channel) + earlier >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
+        if (!queue(channel).isEmpty()) existing(queue(channel).getLast().cell);
+    }
+
+    /** Makes the message's cell, and gives the lock under which it waits to be {@link #decide decided}. */
+    ModelLock makeCell(long channel, long message) {
         long cell = state.put(state.create(), ModelObject.empty(ObjectLayout.CELL, 2, 1));
         preparedSends.put(cell, new Queued(cell, message, state.get(message), 0));
         state.put(message, state.get(message).withType(ObjectLayout.MESSAGE));
-        return new Lock(channel, cell);
+        return new ModelLock(Mode.SEND, channel, cell);
     }
 
     /** What comes out is what went in, whatever has been tried on it since. */
@@ -92,10 +93,10 @@ final class ModelChannels {
         return lease != null && lease.isHeld && (lease.attempt == attempt || !state.objects.containsKey(cell));
     }
 
-    Lock beginAcknowledgement(long channel, long cell, int attempt) {
+    ModelLock beginAcknowledgement(long channel, long cell, int attempt) {
         if (!holds(cell, attempt) || requireNonNull(leases.get(cell)).channel != channel)
             throw new RequestFailure(Outcome.LEASE_ENDED);
-        return new Lock(cell, channel);
+        return new ModelLock(Mode.ACKNOWLEDGE, cell, channel);
     }
 
     void release(long cell, int attempt) {
@@ -108,7 +109,7 @@ final class ModelChannels {
 
     private void end(long cell) {
         Leased lease = requireNonNull(leases.remove(cell));
-        if (state.locks().anyMatch(lock -> lock.object() == cell)) {
+        if (state.transactions.locks().anyMatch(lock -> lock.object() == cell)) {
             leases.put(cell, new Leased(lease.channel, lease.attempt, Long.MAX_VALUE, false));
             return;
         }
@@ -116,38 +117,38 @@ final class ModelChannels {
         showLength(lease.channel);
     }
 
-    private boolean isSend(Lock lock) {
-        return preparedSends.containsKey(lock.beforeImage());
+    private static boolean isSend(ModelLock lock) {
+        return lock.mode() == Mode.SEND;
     }
 
-    /** Whether it is the lock of a send or an acknowledgement. */
-    boolean owns(Lock lock) {
-        return isSend(lock) || leases.containsKey(lock.object());
+    /** Returns the cell before a leased one, or null. Neither may have been swept. */
+    long previous(long channel, long cell) {
+        int at = indexOf(channel, existing(cell));
+        return at == 0 ? Refs.NULL : existing(queue(channel).get(at - 1).cell);
     }
 
     /** A plain send or acknowledgement is one that commits at once. */
-    void commit(Lock lock) {
+    void commit(ModelLock lock) {
         if (isSend(lock)) {
-            Queued sent = requireNonNull(preparedSends.remove(lock.beforeImage()));
+            Queued sent = requireNonNull(preparedSends.remove(lock.detail()));
             List<Queued> queue = queue(existing(lock.object()));
             if (!queue.isEmpty()) existing(queue.getLast().cell);
             queue.add(sent);
             showLength(lock.object());
             return;
         }
-        long channel = existing(lock.beforeImage());
-        int at = indexOf(channel, existing(lock.object()));
-        long previous = at == 0 ? Refs.NULL : existing(queue(channel).get(at - 1).cell);
-        queue(channel).remove(at);
+        long channel = existing(lock.detail());
+        long previous = previous(channel, lock.object());
+        queue(channel).remove(indexOf(channel, lock.object()));
         leases.remove(lock.object());
         cursors.replace(channel, lock.object(), previous);
     }
 
     /** Once the lock has gone. */
-    void decide(Lock lock, boolean commits) {
+    void decide(ModelLock lock, boolean commits) {
         try {
             if (commits) commit(lock);
-            else if (isSend(lock)) preparedSends.remove(lock.beforeImage());
+            else if (isSend(lock)) preparedSends.remove(lock.detail());
             else if (!requireNonNull(leases.get(lock.object())).isHeld) end(lock.object());
         } catch (RequestFailure partlySwept) {
             if (leases.containsKey(lock.object())) end(lock.object());

@@ -16,14 +16,14 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** All that the {@link ShardModel} knows, in ordinary collections of values that never change. */
 final class ModelState {
-    private final long limitBytes;
+    final long limitBytes;
 
     /** Shared by all copies: a request that fails has still used up the references that it was given (H1). */
     private final ModelSlots slots;
@@ -38,8 +38,7 @@ final class ModelState {
 
     final TreeMap<Long, MoveOutcome> failedMoves = new TreeMap<>();
     final TreeMap<Long, Long> arriving = new TreeMap<>();
-    /** By the number of the transaction. */
-    final TreeMap<Long, List<LockTable.Lock>> prepared = new TreeMap<>();
+    final ModelTransactions transactions = new ModelTransactions(this);
 
     /** By their numbers. Those that have lapsed are left here. */
     final TreeMap<Long, ClaimTable.Claim> claims = new TreeMap<>();
@@ -54,8 +53,11 @@ final class ModelState {
     /** The objects that were leased with a cell. */
     private final Set<Long> sizedBlanks = new HashSet<>();
 
+    /** What objects were before each change to this copy, the latest first. */
+    private final ArrayDeque<Map.Entry<Long, ModelObject>> replaced = new ArrayDeque<>();
+
     private final BitSet liveSlots = new BitSet();
-    boolean isLockingToUnlink;
+    boolean isUnlimited;
     private boolean isCallingOff;
     long departures;
     long clockMs;
@@ -82,7 +84,7 @@ final class ModelState {
         copy.departing.putAll(departing);
         copy.failedMoves.putAll(failedMoves);
         copy.arriving.putAll(arriving);
-        copy.prepared.putAll(prepared);
+        copy.transactions.prepared.putAll(transactions.prepared);
         copy.committed.addAll(committed);
         copy.posted.addAll(posted);
         copy.cells.putAll(cells);
@@ -131,8 +133,18 @@ final class ModelState {
         int more = growth(ref, object);
         charge(more);
         cells.merge(ref, more, Integer::sum);
+        replaced.push(Map.entry(ref, get(ref)));
         objects.put(ref, object);
         return ref;
+    }
+
+    /** A batch has failed on that copy. An object that it had resized gets its image back, but not the spare room of its first cell. */
+    void takeBack(ModelState failed) {
+        for (Map.Entry<Long, ModelObject> old : failed.replaced) failed.force(old.getKey(), old.getValue());
+        for (long ref : objects.keySet()) {
+            bytes += failed.cell(ref) - cell(ref);
+            cells.put(ref, failed.cell(ref));
+        }
     }
 
     /** The room that the object has, or that the blank has claimed. */
@@ -156,7 +168,7 @@ final class ModelState {
     }
 
     private void charge(int more) {
-        if (more > 0 && bytes + more > limitBytes + (isCallingOff || isLockingToUnlink ? limitBytes / 32 : 0))
+        if (more > 0 && !isUnlimited && more > roomBytes() + (isCallingOff ? limitBytes / 32 : 0))
             throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }
@@ -197,6 +209,7 @@ final class ModelState {
     boolean fits(long value, long most) {
         ModelObject object = objects.get(value);
         if (object == null) return value == Refs.NULL;
+        transactions.requireNoWriter(value);
         return object.type() == ObjectLayout.type(most)
                 && object.type() <= ObjectLayout.MAX_USER_TYPE
                 && object.refs().size() <= ObjectLayout.refs(most)
@@ -208,24 +221,15 @@ final class ModelState {
         return departing.values().stream().anyMatch(move -> move.object == ref && move.stage == Move.Stage.SAVE);
     }
 
-    Stream<LockTable.Lock> locks() {
-        return prepared.values().stream().flatMap(List::stream);
+    long blankBytes() {
+        return objects.keySet().stream()
+                .filter(ref -> get(ref).type() == ObjectLayout.BLANK)
+                .mapToLong(ref -> 8 + cell(ref))
+                .sum();
     }
 
-    void decide(long transaction, boolean commits) {
-        List<LockTable.Lock> locks = prepared.getOrDefault(transaction, List.of());
-        prepared.remove(transaction);
-        for (LockTable.Lock lock : locks) {
-            if (channels.owns(lock)) {
-                channels.decide(lock, commits);
-                continue;
-            }
-            if (!lock.isExclusive()) continue;
-            ModelObject before = get(lock.beforeImage());
-            if (!commits && objects.containsKey(lock.object()))
-                force(lock.object(), before.withType(get(lock.object()).type()));
-            force(lock.beforeImage(), ModelObject.empty(ObjectLayout.BEFORE_IMAGE, 0, 0));
-        }
+    long roomBytes() {
+        return limitBytes - bytes - transactions.reservedBytes();
     }
 
     /** As {@link #put}, for what cannot be refused. */
@@ -242,8 +246,7 @@ final class ModelState {
         for (Departure move : departing.values()) if (move.object != Refs.NULL) pins.add(move.object);
         pins.addAll(arriving.values());
         pins.addAll(posted);
-        locks().filter(LockTable.Lock::isExclusive).forEach(lock -> pins.add(lock.beforeImage()));
-        locks().filter(channels::owns).forEach(lock -> pins.add(lock.object()));
+        transactions.prepared.values().forEach(prepared -> pins.addAll(prepared.pins()));
         return pins;
     }
 

@@ -44,16 +44,18 @@ class OperatorQueriesTest {
         return referrers(ref).stream().map(Referrer::kind).toList();
     }
 
-    private void prepareToUnlink(long object) {
-        Writer request = new Writer().code(Op.PREPARE).i64(1).u16(Rig.OTHER_SHARD);
-        request.u16(1000).i32(1).i64(object).bool(true);
-        rig.results(request.code(Op.SET_REF).i64(object).i32(0).i64(Refs.NULL));
+    private void prepareToStore(long object, long ref) {
+        rig.results(CommitRequests.prepare(1, 1000)
+                .code(Op.SET_REF)
+                .i64(object)
+                .i32(0)
+                .i64(ref));
     }
 
     @Test
     void x7WhatIsOnlyPreparedIsNotShown() {
         long object = rig.allocate(Rig.REMOTE);
-        prepareToUnlink(object);
+        prepareToStore(object, Refs.NULL);
         show(object);
         rig.settle();
         assertTrue(said.getFirst().startsWith(AdminCommand.LOCKED_OBJECT), said::toString);
@@ -62,7 +64,7 @@ class OperatorQueriesTest {
 
     @Test
     void x4ABlankIsNotShownSinceItsObjectMayBeCommitted() {
-        show(rig.results(new Writer().code(Op.RESERVE).u16(1)).i64());
+        show(rig.leaseUnsized(1)[0]);
         rig.settle();
         assertTrue(said.getFirst().startsWith(AdminCommand.BLANK_OBJECT), said::toString);
     }
@@ -76,19 +78,16 @@ class OperatorQueriesTest {
     }
 
     @Test
-    void aBeforeImageIsARoot() {
+    void whatAPreparedTransactionWillStoreIsARoot() {
         long child = rig.allocate();
-        prepareToUnlink(rig.allocate(child));
-        assertEquals(
-                List.of(Kind.TRANSACTION), kinds(referrers(child).getFirst().holder()));
+        prepareToStore(rig.allocate(Refs.NULL), child);
+        assertEquals(List.of(Kind.TRANSACTION), kinds(child));
     }
 
     @Test
     void soIsWhatTheOutboxPointsTo() {
         long child = rig.allocate();
-        rig.results(new Writer()
-                .code(Op.POST)
-                .i64(Rig.REMOTE)
+        rig.results(CommitRequests.put(Rig.REMOTE)
                 .i64(ObjectLayout.header(0, 1, 0, 0))
                 .i64(child));
         assertEquals(List.of(Kind.TRANSACTION), kinds(child));

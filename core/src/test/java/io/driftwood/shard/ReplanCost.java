@@ -10,6 +10,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -18,8 +19,10 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
+import io.driftwood.wire.message.RequestList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -41,6 +44,7 @@ final class ReplanCost implements Loop {
     private static final int PAGES = 256;
     private static final int PAGE_ORDERS = 4096;
     private static final int ORDERS = PAGES * PAGE_ORDERS;
+    private static final int OBJECT_BYTES = 72;
     private static final long NS_PER_REPLAN = 5_000;
 
     /** The order, its shipment, the route, three legs and the hold, depth first. */
@@ -67,7 +71,7 @@ final class ReplanCost implements Loop {
     private final long[] pages = new long[PAGES];
     private final long[] terminals = new long[1000];
 
-    /** For each part of each plan, its shard, and its reference if another shard knows it. */
+    /** For each part of each plan, its shard, and its reference. */
     private final byte[] shards = new byte[ORDERS * PARTS];
 
     private final long[] refs = new long[ORDERS * PARTS];
@@ -122,8 +126,8 @@ final class ReplanCost implements Loop {
                 shards[at] = (byte) (1 + page % SHARDS);
                 orders[i] = node(shards[at]).blanks.popLong();
                 refs[at] = orders[i];
-                Writer out = node(shards[at]).writes.i32(81);
-                out.code(Op.FILL).i64(orders[i]).i64(ObjectLayout.header(0, 1, 7, 0));
+                Writer out = node(shards[at]).writes;
+                beginOnePut(out, orders[i], OBJECT_BYTES).i64(ObjectLayout.header(0, 1, 7, 0));
                 for (int field = 0; field < 8; field++) out.i64(0);
                 write(at);
                 if (i % 32 == 0) turn();
@@ -134,11 +138,17 @@ final class ReplanCost implements Loop {
 
     private long table(int shard, long[] fields) {
         long ref = node(shard).blanks.popLong();
-        Writer out = node(shard).writes.i32(17 + 8 * fields.length);
-        out.code(Op.FILL).i64(ref).i64(ObjectLayout.header(0, fields.length, 0, 0));
+        Writer out = node(shard).writes;
+        beginOnePut(out, ref, ObjectLayout.refOffset(fields.length)).i64(ObjectLayout.header(0, fields.length, 0, 0));
         for (long field : fields) out.i64(field);
         turn();
         return ref;
+    }
+
+    private static Writer beginOnePut(Writer out, long blank, int imageBytes) {
+        CommitWriter.commit(out.i32(3 + Long.BYTES + imageBytes), false);
+        CommitWriter.beginPuts(out);
+        return CommitWriter.put(out, blank);
     }
 
     private void runCycle(int batch) {
@@ -197,36 +207,29 @@ final class ReplanCost implements Loop {
         }
     }
 
-    /** One request for each shard of a new plan. */
+    /** One commit, at the order's shard. */
     private void write(int at) {
-        boolean[] takesBlank = new boolean[PARTS];
         for (int part = 1; part < PARTS; part++) {
             int near = shards[at + PARENT[part]];
             boolean isRemote = random.nextInt(10) < 3;
             shards[at + part] = (byte) (isRemote ? 1 + (near + random.nextInt(SHARDS - 1)) % SHARDS : near);
-            takesBlank[part] = isRemote;
-            takesBlank[PARENT[part]] |= isRemote;
+            refs[at + part] = node(shards[at + part]).blanks.popLong();
         }
-        int[] allocated = new int[SHARDS + 1];
-        for (int part = 1; part < PARTS; part++) {
-            int shard = shards[at + part];
-            refs[at + part] = takesBlank[part] ? node(shard).blanks.popLong() : Refs.name(allocated[shard]++);
-        }
-        for (Node node : nodes) {
-            Writer out = node.writes;
-            int lengthAt = out.beginLength();
-            boolean isHome = node.id == shards[at];
-            if (isHome) out.code(Op.EXPECT_LONG).i64(refs[at]).i32(0).i64(0);
-            for (int part = 1; part < PARTS; part++) if (shards[at + part] == node.id) create(at, part, out);
-            if (isHome) out.code(Op.SET_REF).i64(refs[at]).i32(0).i64(refs[at + 1]);
-            if (out.length() == lengthAt + 4) out.truncate(lengthAt);
-            else out.endLength(lengthAt);
-        }
+        Writer out = node(shards[at]).writes;
+        int lengthAt = out.beginLength();
+        CommitWriter.commit(out, false);
+        CommitWriter.expectLong(out, refs[at], 0, 0);
+        CommitWriter.setRef(out, refs[at], 0, refs[at + 1]);
+        CommitWriter.beginPuts(out);
+        long[] ascending = Arrays.copyOfRange(refs, at + 1, at + PARTS);
+        Arrays.sort(ascending);
+        for (long blank : ascending)
+            for (int part = 1; part < PARTS; part++) if (refs[at + part] == blank) create(at, part, out);
+        out.endLength(lengthAt);
     }
 
     private void create(int at, int part, Writer out) {
-        if (Refs.isName(refs[at + part])) out.code(Op.ALLOCATE);
-        else out.code(Op.FILL).i64(refs[at + part]);
+        CommitWriter.put(out, refs[at + part]);
         out.i64(ObjectLayout.header(0, REFS[part], 8 - REFS[part], 0) | ObjectLayout.IMMUTABLE);
         out.i64(refs[at + PARENT[part]]);
         for (int child = 1; child < PARTS; child++) if (PARENT[child] == part) out.i64(refs[at + child]);
@@ -297,8 +300,9 @@ final class ReplanCost implements Loop {
             charge(Work.OTHER);
             submit(MessageType.READ, reads);
             submit(MessageType.WRITE, writes);
-            if (blanks.size() < 512) {
-                submit(MessageType.WRITE, writes.i32(3).code(Op.RESERVE).u16(256));
+            if (blanks.size() < 2048) {
+                CommitWriter.leaseRefs(writes.i32(6), SizeClasses.of(OBJECT_BYTES), 1024, 1024);
+                submit(MessageType.WRITE, writes);
                 reserving = number;
             }
             leader.endTurn();
@@ -347,8 +351,11 @@ final class ReplanCost implements Loop {
             if (type.sender() == MessageType.Sender.NODE && type != MessageType.REPLY && type != MessageType.MARK_ACK)
                 node(group).inbox.add(Arrays.copyOfRange(bytes, offset, offset + length));
             if (type.isReply()) sent.skip(ReplyHeader.BYTES);
-            if (type == MessageType.REPLY && sent.i64() == reserving)
-                for (sent.skip(5); sent.hasMore(); ) blanks.addLong(sent.i64());
+            if (type == MessageType.REPLY && sent.i64() == reserving) {
+                Reader results = new Reader();
+                RequestList.nextOutcome(sent, results);
+                for (long blank : CommitRequests.blanks(id, results)) blanks.addLong(blank);
+            }
             return true;
         }
 

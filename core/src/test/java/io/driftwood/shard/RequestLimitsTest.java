@@ -25,8 +25,8 @@ class RequestLimitsTest {
 
     @Test
     void reservedObjects() {
-        rig.results(new Writer().code(Op.RESERVE).u16(Limit.RESERVED_OBJECTS.max()));
-        names(Limit.RESERVED_OBJECTS, new Writer().code(Op.RESERVE).u16(Limit.RESERVED_OBJECTS.max() + 1));
+        rig.results(CommitRequests.leaseUnsized(Limit.RESERVED_OBJECTS.max()));
+        names(Limit.RESERVED_OBJECTS, CommitRequests.leaseUnsized(Limit.RESERVED_OBJECTS.max() + 1));
     }
 
     @Test

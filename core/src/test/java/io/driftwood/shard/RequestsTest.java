@@ -48,17 +48,6 @@ class RequestsTest {
         assertEquals(0, rig.leader.pins().length);
     }
 
-    /** The second fill used to be undone to a blank, on which the earlier changes were then undone, out of bounds. */
-    @Test
-    void anObjectThatWasFilledByItsGuessedReferenceCannotBeAllocatedAgain() {
-        long guessed = Refs.of(Rig.SHARD, 1, 1);
-        Writer request = Rig.allocation(new Writer(), Refs.name(1));
-        request.code(Op.FILL).i64(guessed).i64(ObjectLayout.header(0, 0, 1, 0)).i64(7);
-        request.code(Op.SET_LONG).i64(guessed).i32(0).i64(0);
-        assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(Rig.allocation(request))));
-        assertEquals(0, rig.leader.objects().length);
-    }
-
     @Test
     void aQueuedMessageCannotBeReachedChangedOrMoved() {
         long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();

@@ -174,6 +174,11 @@ final class Rig implements AutoCloseable {
         return results(allocation(new Writer(), refs)).i64();
     }
 
+    /** In ascending order. */
+    long[] leaseUnsized(int count) {
+        return CommitRequests.blanks(SHARD, results(CommitRequests.leaseUnsized(count)));
+    }
+
     void setRef(long target, int field, long ref) {
         results(new Writer().code(Op.SET_REF).i64(target).i32(field).i64(ref));
     }

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.testing.Slow;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.RequestKind;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -34,9 +36,17 @@ class ShardFuzzTest {
         // No run is long enough to fill an outbox.
         for (Outcome outcome : EnumSet.complementOf(EnumSet.of(Outcome.OUTBOX_FULL)))
             assertTrue(counts.containsKey(outcome.name()), "never " + outcome);
-        for (Op op : Op.values()) {
+        for (Op op : EnumSet.complementOf(EnumSet.of(Op.PUTS))) {
             assertTrue(counts.containsKey(op.name()), "never " + op);
-            assertTrue(op == Op.MIGRATE || op == Op.ABORT || counts.containsKey("undone " + op), "never undone: " + op);
+            assertTrue(op == Op.MIGRATE || counts.containsKey("undone " + op), "never undone: " + op);
+        }
+        for (RequestKind kind : RequestKind.values()) assertTrue(counts.containsKey(kind.name()), "never " + kind);
+        for (Op op : Op.values()) {
+            if (op != Op.PUTS && !ModelCommit.GUARDS.contains(op) && !ModelCommit.EDITS.contains(op)) continue;
+            for (String how : List.of("COMMIT ", "undone COMMIT ", "PREPARE ", "undone PREPARE "))
+                assertTrue(
+                        counts.containsKey(how + op) || op == Op.SET_ROOT && how.contains("PREPARE"),
+                        "never " + how + op);
         }
         for (FuzzRun.Event event : FuzzRun.Event.values())
             assertTrue(counts.containsKey(event.name()), "never " + event);

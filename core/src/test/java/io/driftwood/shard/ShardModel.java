@@ -3,7 +3,6 @@ package io.driftwood.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -11,7 +10,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.TransactionId;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -19,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each operation means, as plainly as it can be said. A request runs on a copy of the whole {@link ModelState},
@@ -33,16 +33,18 @@ final class ShardModel {
     /** The operations that the latest request got through, whether or not it failed later. */
     final List<Op> completed = new ArrayList<>();
 
+    /** That of the latest request, or null if it was a batch. */
+    @Nullable
+    RequestKind requestKind;
+
     // Of the request that is running.
     private Reader in = new Reader();
     private Writer out = new Writer();
     private final List<Long> named = new ArrayList<>();
     private int allocated;
     private long found;
-    private boolean ignoresClaims;
-    /** The locks that it has taken. */
-    private List<LockTable.Lock> own = new ArrayList<>();
-
+    boolean ignoresClaims;
+    private boolean hasNames;
     private FrameKind kind = FrameKind.READ;
 
     /** @param body the results, or what follows another outcome, unless that is words */
@@ -63,19 +65,17 @@ final class ShardModel {
         ignoresClaims = false;
         allocated = 0;
         found = Refs.NULL;
-        own = new ArrayList<>();
+        requestKind = null;
         try {
-            for (boolean first = true; in.hasMore(); first = false) {
-                Op op = Op.read(in);
-                require(kind == FrameKind.WRITE || !op.writes());
-                require(kind != FrameKind.IMMUTABLE_READ || op == Op.READ || op == Op.FOLLOW);
-                step(op, first);
-                completed.add(op);
-            }
+            requestKind = RequestKind.read(in);
+            hasNames = requestKind == null;
+            require(hasNames || kind == FrameKind.WRITE);
+            if (requestKind != null) new ModelCommit(this, in).run(requestKind, out);
+            for (boolean first = true; in.hasMore(); first = false) perform(Op.read(in), first);
             require(named.size() == allocated);
-            for (LockTable.Lock lock : own) if (!state.channels.owns(lock)) requireUnawaited(lock.object());
             return new Reply(Outcome.OK, out);
         } catch (RequestFailure | MalformedException e) {
+            if (requestKind == null) before.takeBack(state);
             state = before;
             Writer detail = new Writer();
             if (kind == FrameKind.IMMUTABLE_READ) return new Reply(Outcome.UNCONFIRMED, detail);
@@ -84,6 +84,13 @@ final class ShardModel {
         } finally {
             workBytes += out.length() + 32L * named.size();
         }
+    }
+
+    void perform(Op op, boolean first) {
+        require(kind == FrameKind.WRITE || !op.writes());
+        require(kind != FrameKind.IMMUTABLE_READ || op == Op.READ || op == Op.FOLLOW);
+        step(op, first);
+        completed.add(op);
     }
 
     /** A new operation does not compile until it has a meaning here, and operands in {@link HostileRequests}. */
@@ -102,13 +109,13 @@ final class ShardModel {
             case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
             case ALLOCATE -> out.i64(fill(make(allocated++)));
-            case RESERVE -> reserve(in.u16());
-            case FILL -> fill(existing(target()));
+            case EXPECT_BYTES -> expect(Arrays.equals(pick(visible().blobs()), in.bytes()));
+            case ADD_WITHIN -> addWithin(addable(target()));
             case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
-            case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
+            case SET_ROOT, SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
             case SEND -> send(target());
             case LEASE -> lease(target(), in.u16(), in.i64());
@@ -117,20 +124,17 @@ final class ShardModel {
             case RELEASE -> release(in.i64(), in.i32());
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> migrate(first, movable(), in.i64(), in.u16());
+            case MIGRATE -> migrate(first, withoutAdds(movable(target())), in.i64(), in.u16());
             case GET_MOVE -> out.code(state.outcomeOf(in.i64()));
-            case EXPECT_IMAGE -> expectImage(visible(), ModelObject.read(in));
-            case EXPECT_ROOT -> expectRoot(rootName());
-            case GET_ENTRY -> getEntry(ModelTable.of(visible(), in));
+            case EXPECT_IMAGE -> expectImage(state.get(withoutAdds(readable(target()))), ModelObject.read(in));
+            case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
+            case GET_ENTRY -> getEntry(readable(target()));
             case EXPECT_ENTRY -> expect(ModelTable.of(visible(), in).value() == target());
             case EXPECT_ENTRY_FITS ->
                 expect(state.fits(ModelTable.of(visible(), in).value(), in.i64()));
             case SET_ENTRY, SWAP_ENTRY -> writeEntry(op, writable());
-            case SET_IMAGE -> setImage(writable(), ModelObject.read(in));
-            case POST -> post(in.i64());
-            case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
-            case COMMIT -> commit(in.i64(), peer(in.u16()));
-            case ABORT -> abort(first, in.i64());
+            case SET_IMAGE -> setImage(withoutAdds(writable()), ModelObject.read(in));
+            case PUTS -> throw new RequestFailure(Outcome.BAD_ARGUMENT);
             case CLAIM -> state.claim(in.i64(), in.i64(), in.u16(), ClaimTable.readObjects(in), out);
             case IGNORE_CLAIMS -> {
                 ignoresClaims = true;
@@ -139,11 +143,11 @@ final class ShardModel {
         };
     }
 
-    private static void require(boolean holds) {
+    static void require(boolean holds) {
         require(holds, Outcome.BAD_ARGUMENT);
     }
 
-    private static void require(boolean holds, Outcome otherwise) {
+    static void require(boolean holds, Outcome otherwise) {
         if (!holds) throw new RequestFailure(otherwise);
     }
 
@@ -168,7 +172,7 @@ final class ShardModel {
     }
 
     private long target(long ref) {
-        if (!Refs.isName(ref)) return ref;
+        if (!Refs.isName(ref) || !hasNames) return ref;
         if (ref == Refs.FOUND) {
             expect(state.objects.containsKey(found) && state.get(found).type() != ObjectLayout.FORWARDER);
             return found;
@@ -177,7 +181,8 @@ final class ShardModel {
         return named.get(Refs.slot(ref));
     }
 
-    private long value(long ref) {
+    long value(long ref) {
+        require(hasNames || !Refs.isName(ref));
         if (Refs.isName(ref)) return make(Refs.slot(ref));
         require(ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY);
         return Refs.shard(ref) == Rig.SHARD ? existing(ref) : ref;
@@ -198,47 +203,42 @@ final class ShardModel {
         return ref;
     }
 
-    private void requireUnlocked(long ref, boolean isUnlocked) {
-        if (isUnlocked) return;
-        long rank = state.prepared.entrySet().stream()
-                .filter(holder -> holder.getValue().stream().anyMatch(lock -> lock.object() == ref))
-                .mapToLong(holder -> new TransactionId(1, holder.getKey()).rank())
-                .max()
-                .orElseThrow();
-        throw new RequestFailure(Outcome.LOCKED, rank, ref);
+    private long withoutAdds(long ref) {
+        state.transactions.requireNoAdds(ref, ModelLock.ALL_LONGS);
+        return ref;
     }
 
-    private void requireNoLock(long ref) {
-        requireUnlocked(ref, state.locks().noneMatch(lock -> lock.object() == ref));
-    }
-
-    private void requireUnawaited(long ref) {
+    void requireUnawaited(long ref) {
         require(ignoresClaims || state.claimsOn(ref).stream().noneMatch(claim -> claim.writes(ref)), Outcome.CLAIMED);
     }
 
-    private void checkSettled(long ref) {
+    void checkSettled(long ref) {
         require(state.get(ref).type() != ObjectLayout.BLANK, Outcome.UNDELIVERED);
-        requireUnlocked(
-                ref,
-                state.locks().noneMatch(lock -> lock.object() == ref && lock.isExclusive() && !own.contains(lock)));
+        state.transactions.requireNoWriter(ref);
     }
 
     private long unfrozen(long ref) {
         require(!state.isFrozen(readable(ref)), Outcome.FROZEN);
+        require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
         return ref;
     }
 
     private long writable() {
-        long ref = movable();
-        require(!state.get(ref).isImmutable());
+        return writable(target());
+    }
+
+    long writable(long ref) {
+        return addable(movable(ref));
+    }
+
+    long addable(long ref) {
+        require(!state.get(unfrozen(ref)).isImmutable());
         require(ignoresClaims || state.claimsOn(ref).isEmpty(), Outcome.CLAIMED);
         return ref;
     }
 
-    private long movable() {
-        long ref = unfrozen(target());
-        requireUnlocked(ref, state.locks().noneMatch(lock -> lock.object() == ref && !lock.isExclusive()));
-        require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
+    private long movable(long ref) {
+        state.transactions.requireUnread(unfrozen(ref));
         return ref;
     }
 
@@ -251,7 +251,14 @@ final class ShardModel {
     }
 
     private long longField() {
-        return pick(visible().longs());
+        long ref = readable(target());
+        return state.get(ref).longs().get(settledLong(ref));
+    }
+
+    private int settledLong(long ref) {
+        int field = field(state.get(ref).longs());
+        state.transactions.requireNoAdds(ref, field);
+        return field;
     }
 
     private <T> T pick(List<T> fields) {
@@ -268,7 +275,7 @@ final class ShardModel {
 
     private Writer read(long ref) {
         require(kind != FrameKind.IMMUTABLE_READ || state.get(ref).isImmutable());
-        return state.get(ref).publicImage().write(out);
+        return state.get(withoutAdds(ref)).publicImage().write(out);
     }
 
     private Writer follow(long ref, boolean isShown) {
@@ -315,7 +322,7 @@ final class ShardModel {
         if (object != null) checkSettled(ref);
         out.i64(ref).bool(object != null && object.isReadable());
         if (object == null || !object.isReadable()) return false;
-        object.publicImage().write(out);
+        read(ref);
         for (Edge edge : below) follow(ref, edge);
         return true;
     }
@@ -333,11 +340,12 @@ final class ShardModel {
         return out.list(names.limit(Math.clamp(limit, 0, 1024)).toList(), (name, to) -> to.string(name));
     }
 
-    private Writer reserve(int count) {
-        require(count <= 4096);
-        workBytes += 32L * count;
-        for (int i = 0; i < count; i++) out.i64(state.create());
-        return out;
+    private long addWithin(long ref) {
+        int field = field(state.get(ref).longs());
+        var add = new ModelLock(ModelLock.Mode.ADD, ref, field, in.i64(), in.i64(), in.i64());
+        long old = state.get(ref).longs().get(field);
+        state.transactions.admit(add, old);
+        return state.put(ref, state.get(ref).withLong(field, old + add.delta()));
     }
 
     private long fill(long blank) {
@@ -379,7 +387,7 @@ final class ShardModel {
     }
 
     private Writer writeLong(Op op, long ref) {
-        int field = field(state.get(ref).longs());
+        int field = settledLong(ref);
         long old = state.get(ref).longs().get(field);
         boolean matches = op != Op.CAS_LONG || in.i64() == old;
         long value = in.i64() + (op == Op.ADD ? old : 0);
@@ -396,7 +404,9 @@ final class ShardModel {
         return op == Op.SET_BYTES ? out : out.bytes(old);
     }
 
-    private boolean getEntry(ModelTable table) {
+    private boolean getEntry(long ref) {
+        ModelTable table = ModelTable.of(state.get(ref).publicImage(), in);
+        state.transactions.requireNoAdds(ref, 0);
         found = table.value();
         out.i64(table.object().longs().getFirst()).u8(table.size());
         boolean isShown = in.bool();
@@ -415,7 +425,7 @@ final class ShardModel {
                 : out.i64(table.value()).u8(state.get(ref).refs().size());
     }
 
-    private String rootName() {
+    String rootName() {
         byte[] name = in.bytes();
         require(name.length >= 1 && name.length <= 256);
         try {
@@ -428,13 +438,7 @@ final class ShardModel {
         }
     }
 
-    private Writer expectRoot(String name) {
-        expect(state.roots.getOrDefault(name, Refs.NULL) == in.i64());
-        if (completed.contains(Op.PREPARE)) own.add(new LockTable.Lock(keyOf(name), Refs.NULL));
-        return out;
-    }
-
-    private static long keyOf(String root) {
+    static long keyOf(String root) {
         return Refs.claimOnRoot(root.getBytes(StandardCharsets.UTF_8));
     }
 
@@ -442,10 +446,10 @@ final class ShardModel {
         long old = state.roots.getOrDefault(name, Refs.NULL);
         boolean matches = op != Op.CAS_ROOT || target() == old;
         long value = value(in.i64());
-        if (matches && value != old) requireNoLock(keyOf(name));
+        if (matches && value != old) state.transactions.requireUnread(keyOf(name));
         if (matches && value == Refs.NULL) state.roots.remove(name);
         else if (matches) state.roots.put(name, value);
-        return out.i64(old);
+        return op == Op.SET_ROOT ? out : out.i64(old);
     }
 
     private Writer openChannel(long blank, int capacity) {
@@ -454,7 +458,7 @@ final class ShardModel {
         return out.i64(blank);
     }
 
-    private long channel(long ref) {
+    long channel(long ref) {
         boolean isChannel = state.objects.containsKey(ref) && state.get(ref).type() == ObjectLayout.CHANNEL;
         if (!isChannel) readable(ref);
         require(isChannel);
@@ -462,14 +466,15 @@ final class ShardModel {
     }
 
     private Writer send(long target) {
-        if (completed.contains(Op.PREPARE)) requireUnawaited(target);
         long name = in.i64();
         require(Refs.isName(name) && name != Refs.FOUND);
         long message = target(name);
         checkSettled(channel(target));
+        state.channels.checkSend(target, 0);
         checkSettled(message);
         require(state.get(message).type() <= ObjectLayout.MAX_USER_TYPE);
-        return commitOrHold(state.channels.beginSend(target, message));
+        state.channels.commit(state.channels.makeCell(target, message));
+        return out;
     }
 
     private Writer lease(long target, int most, long leaseMs) {
@@ -478,24 +483,24 @@ final class ShardModel {
         return state.channels.lease(target, most, leaseMs == 0 ? Long.MAX_VALUE : state.clockMs + leaseMs, out);
     }
 
-    private LockTable.Lock expectLease(long target, long cell, int attempt) {
+    private ModelLock expectLease(long target, long cell, int attempt) {
         return state.channels.beginAcknowledgement(channel(target), cell, attempt);
     }
 
+    ModelLock checkAcknowledgement(long target, long cell, int attempt) {
+        ModelLock lock = expectLease(target, cell, attempt);
+        state.transactions.requireNoWriter(cell);
+        state.channels.previous(target, cell);
+        return lock;
+    }
+
     private Writer acknowledge(long target, long cell, int attempt) {
-        LockTable.Lock lock = expectLease(target, cell, attempt);
-        requireNoLock(cell);
-        return commitOrHold(lock);
+        state.channels.commit(checkAcknowledgement(target, cell, attempt));
+        return out;
     }
 
     private Writer release(long cell, int attempt) {
         state.channels.release(cell, attempt);
-        return out;
-    }
-
-    private Writer commitOrHold(LockTable.Lock lock) {
-        if (completed.contains(Op.PREPARE)) own.add(lock);
-        else state.channels.commit(lock);
         return out;
     }
 
@@ -529,58 +534,5 @@ final class ShardModel {
 
     private static byte[] imageOf(ModelObject object) {
         return object.write(new Writer()).toArray();
-    }
-
-    private static int peer(int shard) {
-        require(shard != Rig.SHARD);
-        require(shard == Rig.OTHER_SHARD, Outcome.BUSY);
-        return shard;
-    }
-
-    private Writer post(long blank) {
-        peer(Refs.shard(blank));
-        ModelObject given = ModelObject.read(in);
-        require(given.type() <= ObjectLayout.MAX_USER_TYPE && given.bytes() <= ObjectLayout.BLANK_BYTES);
-        state.posted.add(blank);
-        for (long ref : given.refs()) if (ref != Refs.NULL) state.posted.add(value(ref));
-        return out;
-    }
-
-    private Writer prepare(boolean first, long transaction, int home) {
-        in.u16();
-        require(first && home == Rig.OTHER_SHARD && state.prepared.putIfAbsent(transaction, own) == null);
-        for (int left = in.count(9); left > 0; left--) lock(target(), LockMode.read(in));
-        return out;
-    }
-
-    private void lock(long ref, LockMode mode) {
-        state.isLockingToUnlink = mode == LockMode.TO_UNLINK;
-        try {
-            lock(ref, mode != LockMode.SHARED);
-        } finally {
-            state.isLockingToUnlink = false;
-        }
-    }
-
-    private void lock(long ref, boolean isExclusive) {
-        ModelObject object = state.get(readable(ref));
-        require(object.type() <= ObjectLayout.MAX_USER_TYPE);
-        require(!state.isFrozen(ref), Outcome.FROZEN);
-        requireUnlocked(ref, !isExclusive || state.locks().noneMatch(lock -> lock.object() == ref));
-        workBytes += object.bytes();
-        long before = isExclusive ? state.put(state.create(), object.withType(ObjectLayout.BEFORE_IMAGE)) : Refs.NULL;
-        own.add(new LockTable.Lock(ref, before));
-    }
-
-    private Writer commit(long transaction, int participant) {
-        require(transaction > 0, Outcome.ABORTED);
-        require(participant == Rig.OTHER_SHARD && state.committed.add(transaction));
-        return out;
-    }
-
-    private Writer abort(boolean first, long transaction) {
-        require(first && !in.hasMore());
-        state.decide(transaction, false);
-        return out;
     }
 }

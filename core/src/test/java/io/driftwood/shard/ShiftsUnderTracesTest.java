@@ -11,9 +11,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,7 +98,7 @@ class ShiftsUnderTracesTest {
         rig.settle();
     }
 
-    /** @param cuts whether edges may go, as they do when a before-image is spent */
+    /** @param cuts whether edges may go */
     private void change(Random random, boolean cuts) {
         if (!undecided.isEmpty()) {
             decide(random.nextBoolean());
@@ -110,21 +108,18 @@ class ShiftsUnderTracesTest {
         Collections.rotate(next.subList(random.nextInt(300), next.size()), random.nextInt(-600, 600));
         if (cuts) next.subList(0, random.nextInt(20)).clear();
         Writer request = new Writer();
-        if (!cuts || random.nextBoolean()) {
+        if (random.nextBoolean()) {
             fields = next;
         } else {
             undecided = next;
-            request.code(Op.PREPARE).i64(++transaction).u16(Rig.OTHER_SHARD).u16(8000);
-            request.i32(1).i64(holder).bool(true);
+            request = CommitRequests.prepare(++transaction, 8000);
         }
         rig.results(image(request.code(Op.SET_IMAGE).i64(holder), next));
     }
 
     private void decide(boolean commits) {
-        Writer delivery = new Writer();
-        new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(delivery);
-        new TransactionId(1, transaction).write(delivery.code(commits ? DeliveryKind.COMMIT : DeliveryKind.ABORT));
-        rig.fromOtherShard(MessageType.DELIVER, delivery);
+        DeliveryKind decision = commits ? DeliveryKind.COMMIT : DeliveryKind.ABORT;
+        rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(decision, transaction));
         if (commits) fields = undecided;
         undecided = List.of();
     }

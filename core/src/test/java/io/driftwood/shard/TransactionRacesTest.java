@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.Phase;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -34,8 +35,9 @@ class TransactionRacesTest {
     }
 
     private Outcome prepare(long number, int patienceMs, long object) {
-        Writer request = new Writer().code(Op.PREPARE).i64(number).u16(Rig.OTHER_SHARD);
-        return Outcome.read(rig.write(request.u16(patienceMs).i32(1).i64(object).bool(true)));
+        Writer request = CommitRequests.prepare(number, patienceMs);
+        CommitWriter.grow(request, object, 1, 0, 0);
+        return Outcome.read(rig.write(request));
     }
 
     private Shard restored(Shard original) {
@@ -58,7 +60,7 @@ class TransactionRacesTest {
     void g7AnOutboxThatOutweighsTheRemoteSatbQueueEndsNeitherTheShardNorTheCycle() {
         for (int slot = 0; slot <= MAX_REMOTE_SATB; slot++) {
             long blank = Refs.of(Rig.OTHER_SHARD, slot, 1);
-            rig.results(new Writer().code(Op.POST).i64(blank).i64(ObjectLayout.header(0, 0, 0, 0)));
+            rig.results(CommitRequests.put(blank).i64(ObjectLayout.header(0, 0, 0, 0)));
         }
         rig.barrierOn(1);
         rig.trace(1);
@@ -72,7 +74,7 @@ class TransactionRacesTest {
         int delivered = Limit.OUTBOX_BYTES.max() / Long.BYTES / (1 + refs);
         rig.barrierOn(1);
         for (int slot = 0; slot < delivered + 10; slot++) {
-            Writer post = new Writer().code(Op.POST).i64(Refs.of(Rig.OTHER_SHARD, slot, 1));
+            Writer post = CommitRequests.put(Refs.of(Rig.OTHER_SHARD, slot, 1));
             post.i64(ObjectLayout.header(0, refs, 0, 0));
             for (int field = 0; field < refs; field++) post.i64(Rig.REMOTE);
             rig.results(post);
@@ -112,7 +114,7 @@ class TransactionRacesTest {
 
     /** One frame can bring the decisions of all that is prepared, and is applied in one turn. */
     @Test
-    void x5TheBeforeImagesThatOneFrameOfAbortsCanRestoreAreBounded() {
+    void x5TheImagesThatOneFrameOfDecisionsCanWriteAreBounded() {
         int bytes = 1 << 20;
         int fitting = Limit.LOCKED_BYTES.max() / (bytes + 12);
         for (int number = 1; number <= fitting; number++)
@@ -124,7 +126,7 @@ class TransactionRacesTest {
         rig.follower = restored(rig.leader);
         rig.failOver();
         assertEquals(Outcome.BUSY, prepare(100, 250, last));
-        rig.results(new Writer().code(Op.ABORT).i64(1));
+        rig.results(CommitRequests.abort(1));
         assertEquals(Outcome.OK, prepare(101, 250, last));
     }
 }

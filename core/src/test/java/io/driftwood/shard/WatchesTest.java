@@ -12,6 +12,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.WakeMessage;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
@@ -77,18 +78,27 @@ class WatchesTest {
         assertEquals(List.of(2L), woken());
     }
 
-    /** The watcher has yet to hear that 0 became 1, and a prepare makes it look like 0 again. */
+    /** The watcher has yet to hear that 0 became 1, and a prepare would make it 0 again. */
     @Test
-    void anAbortWakesWhoeverTookAPreparedValueForTheOneThatItHadSeen() {
+    void aPreparedValueIsNotTakenForTheOneThatAWatcherHasSeen() {
         Condition seen = imageOf(object);
         set(1);
-        Writer prepare =
-                new Writer().code(Op.PREPARE).i64(7).u16(Rig.OTHER_SHARD).u16(250);
-        prepare.i32(1).i64(object).bool(true);
-        rig.results(prepare.code(Op.SET_LONG).i64(object).i32(0).i64(0));
+        rig.results(
+                CommitRequests.prepare(7).code(Op.SET_LONG).i64(object).i32(0).i64(0));
         watch(1, seen);
+        assertEquals(List.of(1L), woken());
+    }
+
+    @Test
+    void aPreparedWriteWakesOnlyWhenItCommits() {
+        watch(1, imageOf(object));
+        rig.results(
+                CommitRequests.prepare(7).code(Op.SET_LONG).i64(object).i32(0).i64(1));
+        rig.results(CommitRequests.abort(7));
+        rig.results(
+                CommitRequests.prepare(8).code(Op.SET_LONG).i64(object).i32(0).i64(1));
         assertEquals(List.of(), woken());
-        rig.results(new Writer().code(Op.ABORT).i64(7));
+        rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(DeliveryKind.COMMIT, 8));
         assertEquals(List.of(1L), woken());
     }
 

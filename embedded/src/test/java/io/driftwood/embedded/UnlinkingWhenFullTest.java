@@ -19,7 +19,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** X5: a transaction that only unlinks commits on a full heap, though it needs before-images. */
+/** X5: a transaction that only unlinks commits on a full heap. */
 @WithDriftwood(megabytes = 12)
 @Timeout(300)
 class UnlinkingWhenFullTest {
@@ -43,7 +43,6 @@ class UnlinkingWhenFullTest {
             for (int bytes : new int[] {100_000, 4000, 200, 0})
                 for (var shard : cluster.status().shards()) fill(hoard, shard.id(), bytes);
 
-            // Their before-images come to more than a shard may overdraw at once.
             for (long key = 0; key < KEYS; key++) crates.remove(scope, key);
             assertNull(crates.get(scope, 0L));
             assertEquals(0, crates.size(scope));

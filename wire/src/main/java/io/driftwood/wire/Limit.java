@@ -21,7 +21,7 @@ public enum Limit {
     /** It bounds both the memory and the time that a request can take. */
     REWRITTEN_BYTES(4 << 20, "bytes of objects rewritten by a request"),
     NEW_OBJECTS(1 << 16, "objects created by a request"),
-    RESERVED_OBJECTS(4096, "objects reserved by an operation"),
+    RESERVED_OBJECTS(4096, "blanks leased by a request"),
     UNCLAIMED_REPLY_BYTES(16 << 20, "bytes of a program's unclaimed replies on a shard"),
     PATH_EDGES(1024, "edges in a path"),
     PATH_REPEATS(4096, "elements of a list, or links of a chain, followed by a path"),
@@ -68,7 +68,6 @@ public enum Limit {
     WAITING_CALLS(1 << 18, "calls waiting for the client's loop"),
     QUEUED_REQUESTS(1 << 18, "requests of a program waiting for a shard"),
     QUEUED_REQUEST_BYTES(256 << 20, "bytes of a program's requests waiting for a shard"),
-    WAITING_RESERVATIONS(1 << 18, "reservations of a program waiting for a shard"),
     WAITING_SENDS(1 << 16, "sends of a program waiting for a channel"),
     WAITING_RECEIVES(1 << 16, "receives of a program waiting on a channel"),
     WATCHES(1 << 16, "watches of a program"),

@@ -43,7 +43,7 @@ public final class ObjectLayout {
     /** An object that is in a channel. Its cell remembers its own type, with which it is shown when it is leased. */
     public static final int MESSAGE = 0xFFF4;
 
-    /** What an object held before a transaction that has yet to be decided wrote to it (X5). */
+    /** The references that an object had when its migration was called off (T4). */
     public static final int BEFORE_IMAGE = 0xFFF5;
 
     /** X2: the room that a blank claims, and so the largest image that can be delivered to one. */

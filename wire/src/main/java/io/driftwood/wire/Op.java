@@ -1,7 +1,8 @@
 package io.driftwood.wire;
 
 /**
- * One step of a request. A request is a list of these on one shard, and happens wholly or not at all. Each is its code
+ * One step of a request. A batch is a list of these on one shard, and happens wholly or not at all. Some are also the guards and
+ * edits of a {@link CommitWriter commit}. Each is its code
  * and then the arguments shown; its result follows the arrow. {@code target} and {@code ref} are references or {@link
  * Refs#name names}, and {@code field} is an {@code i32}.
  */
@@ -32,11 +33,13 @@ public enum Op implements Coded {
     EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
     EXPECT_LONG(8, Access.READS),
+    /** {@code target field bytes ->} */
+    EXPECT_BYTES(53, Access.READS),
     /** {@code target type:u16 ->}. The request ends in WRONG_TYPE unless the object is of this type. */
     EXPECT_TYPE(33, Access.READS),
     /** {@code target image ->}. The request ends in CONFLICT unless the object has exactly this image. */
     EXPECT_IMAGE(34, Access.READS),
-    /** {@code name:string i64 ->}. The same for a named root. After a PREPARE it also takes a shared lock on the name. */
+    /** {@code name:string i64 ->}. The same for a named root. In a PREPARE it also takes a shared lock on the name. */
     EXPECT_ROOT(35, Access.READS),
     /**
      * {@code target key:bytes shown:bool path -> tag:i64 entries:u8 ref present:bool [image found...]}. Looks up a key in a
@@ -58,10 +61,6 @@ public enum Op implements Coded {
 
     /** {@code image -> ref}. The image may hold the names of objects that the request creates later. */
     ALLOCATE(11, Access.WRITES),
-    /** {@code count:u16 -> ref...}. Makes blank objects, so that others can point to them before they are filled. */
-    RESERVE(12, Access.WRITES),
-    /** {@code target image ->}. Gives a blank object its fields. */
-    FILL(13, Access.WRITES),
     /** {@code target refs:i32 longs:i32 blobs:i32 ->}. Adds empty fields until the object has at least so many. */
     GROW(14, Access.WRITES),
     /** {@code target field ref ->} */
@@ -104,7 +103,7 @@ public enum Op implements Coded {
     OPEN_CHANNEL(27, Access.WRITES),
     /**
      * {@code target name ->}. The message is an object that this request has allocated. From then on only LEASE can show it,
-     * and nothing can change it or move it. After a PREPARE it joins the queue when the transaction commits.
+     * and nothing can change it or move it. In a commit it is one of the puts. If it is prepared, it joins the queue when the transaction commits.
      */
     SEND(28, Access.WRITES),
     /**
@@ -113,7 +112,7 @@ public enum Op implements Coded {
      */
     LEASE(49, Access.WRITES),
     /**
-     * {@code target cell:i64 attempt:i32 ->}. Removes a message that this program has leased, or ends in LEASE_ENDED. After a
+     * {@code target cell:i64 attempt:i32 ->}. Removes a message that this program has leased, or ends in LEASE_ENDED. In a
      * PREPARE it holds the message until the decision.
      */
     ACKNOWLEDGE(50, Access.WRITES),
@@ -130,24 +129,19 @@ public enum Op implements Coded {
      * reference that the program holds; the target is where the object is now. The result is for GET_MOVE, or 0 if it is there already.
      */
     MIGRATE(32, Access.WRITES),
-    /** {@code blank:i64 image ->}. Has the shard deliver a small image, which may hold names, to another shard's blank (X1). */
-    POST(36, Access.WRITES),
-    /**
-     * {@code transaction:i64 home:u16 patienceMs:u16 count:i32 (target mode:u8)... ->}. It must come first. It takes
-     * locks, and what the rest of the request writes to those objects is undone unless the transaction commits (X5).
-     */
-    PREPARE(37, Access.WRITES),
-    /** {@code transaction:i64 participant:u16 ->}. At the home shard, once for each shard that has prepared (X6). */
-    COMMIT(38, Access.WRITES),
-    /** {@code transaction:i64 ->}. To a shard that has prepared, from a program that will never commit. It must be alone. */
-    ABORT(39, Access.WRITES),
     /**
      * {@code claim:i64 timestamp:i64 lifeMs:u16 count:i32 (object:i64 writes:bool)... -> timestamp:i64 turnsToWait:i32}. Queues for
      * these objects, in place of the program's earlier claim of that number (X9). With a timestamp of 0 it goes last.
      */
     CLAIM(44, Access.WRITES),
     /** {@code ->}. The rest of the request may write objects that are claimed. */
-    IGNORE_CLAIMS(45, Access.WRITES);
+    IGNORE_CLAIMS(45, Access.WRITES),
+    /** {@code name:string ref ->}. Null removes the root. */
+    SET_ROOT(54, Access.WRITES),
+    /** {@code target field delta:i64 least:i64 most:i64 ->}. The request ends in OUT_OF_BOUNDS unless the sum is within the bounds. */
+    ADD_WITHIN(55, Access.WRITES),
+    /** {@code (blank:i64 image)... ->}. Gives leased blanks their images. It ends a {@link CommitWriter transaction's changes}, and is not for batches. */
+    PUTS(56, Access.WRITES);
 
     private static final Codes<Op> CODES = Codes.of(Op.class);
 
@@ -166,6 +160,11 @@ public enum Op implements Coded {
 
     public static Op read(Reader in) {
         return CODES.read(in);
+    }
+
+    /** The next one, of which there must be one. The reader does not move. */
+    public static Op peek(Reader in) {
+        return CODES.get(in.array()[in.position()] & 0xFF);
     }
 
     @Override

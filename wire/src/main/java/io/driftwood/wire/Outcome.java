@@ -31,16 +31,18 @@ public enum Outcome implements Coded {
     LOCKED(11),
     /** An object is a blank, whose image is on its way from another shard (X4). Ask again shortly. */
     UNDELIVERED(12),
-    /** There is no room for a POST (X3). FILL the blank at its own shard instead. */
+    /** There is no room for another shard's put (X3). Send it to that shard instead. */
     OUTBOX_FULL(13),
-    /** The COMMIT came too late: a participant has been told that the transaction aborted (X7). */
+    /** The DECIDE came too late: a participant has been told that the transaction aborted (X7). */
     ABORTED(14),
     /** The request was in an IMMUTABLE_READ, and its answer might be stale (I2). Ask again in a READ. */
     UNCONFIRMED(15),
     /** It would write an object that transactions are queueing for (X9). */
     CLAIMED(16),
     /** The lease that an ACKNOWLEDGE or an EXPECT_LEASE names has ended, so the message has been delivered again or will be (T2). */
-    LEASE_ENDED(17);
+    LEASE_ENDED(17),
+    /** {@code target:i64}. The sum of an ADD_WITHIN would be outside its bounds, whichever of the prepared adds to that field commit (X10). */
+    OUT_OF_BOUNDS(18);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

@@ -19,7 +19,7 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
         MIGRATION(3),
         /** As of its latest report. */
         PROGRAM(4),
-        /** An object on its way to another shard points to it, or it is a before-image. */
+        /** An object on its way to another shard points to it, or a prepared transaction will store it. */
         TRANSACTION(5),
         /** A program whose latest report was too long to keep. It has no target, and may hold any. */
         UNLISTED_PROGRAM(6);

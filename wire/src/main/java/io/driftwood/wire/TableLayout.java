@@ -1,5 +1,6 @@
 package io.driftwood.wire;
 
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -46,6 +47,15 @@ public final class TableLayout {
             else high = middle - 1;
         }
         return ~low;
+    }
+
+    /** The same, in the table that begins the array. */
+    public static int search(byte[] table, byte[] key, int at, int length) {
+        return search(ObjectLayout.refs(Bytes.i64(table, 0)), blob -> {
+            int from = ObjectLayout.blobOffset(table, 0, blob);
+            return Arrays.compareUnsigned(
+                    key, at, at + length, table, from, ObjectLayout.blobOffset(table, 0, blob + 1));
+        });
     }
 
     /** Writes the table that begins the array, with one more entry. */

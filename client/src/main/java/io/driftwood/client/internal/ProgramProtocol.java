@@ -82,7 +82,6 @@ public final class ProgramProtocol implements Actor {
     private final Migrator migrator;
     private final AdminClient admin;
     private final ProgramRoots roots;
-    private final BlankPools pools;
     private final Committer committer;
     private final Contention contention;
     private final ChannelTable channels;
@@ -122,8 +121,8 @@ public final class ProgramProtocol implements Actor {
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
         admin = new AdminClient(loop, encoder, maps);
 
-        pools = new BlankPools(loop, dispatcher, roots);
-        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, this::id);
+        var pools = new BlankPools(loop, dispatcher, roots);
+        committer = new Committer(loop, dispatcher, selector, forwarding, pools, this::id);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
@@ -278,10 +277,18 @@ public final class ProgramProtocol implements Actor {
             Caller<long[]> caller) {
         if (!isRunning(caller)) return;
         Caller<long[]> told = channels.held.keepDuring(changes, caller);
+        long[] blanks = new long[changes.created().count()];
         Consumer<Consumer<Request>> commit =
-                order -> committer.commit(changes, order, rootSet, contender, deadlineNs, trace, told);
-        if (changes.sends()) channels.afterEarlierSends(changes, deadlineNs, told, commit);
-        else commit.accept(decision -> {});
+                order -> committer.commit(changes, blanks, order, rootSet, contender, deadlineNs, trace, told);
+        if (!changes.sends()) commit.accept(decision -> {});
+        else
+            channels.afterEarlierSends(
+                    changes,
+                    deadlineNs,
+                    told,
+                    (home, then) ->
+                            committer.takeBlanksEarly(changes.created(), blanks, home, rootSet, deadlineNs, then),
+                    commit);
     }
 
     /** For a transaction that has lost its first conflict. Any thread may call this. */
@@ -423,7 +430,6 @@ public final class ProgramProtocol implements Actor {
         loop.end(why);
         channels.end(why);
         watches.end(why);
-        pools.end(why);
         contention.end(why);
         admin.end(why);
         for (Request request : roots.requests()) dispatcher.fail(request, why);

@@ -12,7 +12,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Sees the whole cluster at one instant, and so knows what is reachable without any protocol. Messages in channels are
- * edges, and migrations, deliveries and before-images are pins and edges. Should a pin be missing, then what it was
+ * edges, and migrations, deliveries and prepared effects are pins and edges. Should a pin be missing, then what it was
  * to keep is missed when it comes back into a field. A reference in a reply is checked when the reply arrives.
  */
 public final class Oracle implements ShardObserver {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The only reference to a ring of objects on several shards is passed among fields, handles, roots, channels, tickets
  * and migrating objects, by plain calls and by transactions, and sometimes dropped. So it passes through outboxes,
- * blanks and before-images too.
+ * blanks and prepared effects too.
  */
 final class ShellGameWorkload {
     private static final ShellMove[] MOVES = ShellMove.values();
@@ -253,7 +253,7 @@ final class ShellGameWorkload {
                 _ -> {});
     }
 
-    /** What the target pointed to is then in a before-image, and no program need hold it. */
+    /** What the target is to point to is then in a prepared effect, and no program need hold it. */
     private @Nullable Ref overwrite(SimulatedProgram program, Ref target, int field) {
         Ref other = program.any();
         Ref value = program.random.chance(mix.nullPercent()) ? null : program.any();

@@ -9,6 +9,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
@@ -139,13 +140,31 @@ final class HostileProgram implements Actor {
         sentWrite[shard] = type == MessageType.WRITE ? answered[shard] + 1 : 0;
         for (int requests = random.nextInt(1, 6); requests > 0; requests--) {
             int length = out.beginLength();
-            for (int ops = random.nextBoolean() ? 1 : random.nextInt(5); ops > 0; ops--) {
-                Op op = random.nextInt(4) == 0 ? Op.ALLOCATE : Op.values()[random.nextInt(Op.values().length)];
+            boolean isBatch = type != MessageType.WRITE || random.nextInt(3) > 0;
+            RequestKind kind = RequestKind.values()[random.nextInt(RequestKind.values().length)];
+            if (!isBatch) fields(out.code(kind), signature(kind), random, shard);
+            for (int ops = random.nextBoolean() ? (isBatch ? 1 : random.nextInt(2)) : random.nextInt(5);
+                    ops > 0;
+                    ops--) {
+                Op op = isBatch && random.nextInt(4) == 0
+                        ? Op.ALLOCATE
+                        : Op.values()[random.nextInt(Op.values().length)];
                 if (type == MessageType.WRITE || !op.writes()) fields(out.code(op), signature(op), random, shard);
             }
+            if (!isBatch && random.nextInt(3) == 0) fields(out.code(Op.PUTS), "roro", random, shard);
             out.endLength(length);
         }
         return out;
+    }
+
+    private static String signature(RequestKind kind) {
+        return switch (kind) {
+            case COMMIT -> "z";
+            case PREPARE -> "nhhz";
+            case DECIDE -> "nPz";
+            case ABORT -> "n";
+            case LEASE_REFS -> "bhh";
+        };
     }
 
     private static String signature(Op op) {
@@ -162,27 +181,25 @@ final class HostileProgram implements Actor {
             case ACKNOWLEDGE, EXPECT_LEASE -> "rri";
             case RELEASE -> "ri";
             case ALLOCATE -> "o";
-            case RESERVE -> "h";
-            case FILL, POST, EXPECT_IMAGE, SET_IMAGE -> "ro";
+            case ADD_WITHIN -> "rinnn";
+            case PUTS, EXPECT_IMAGE, SET_IMAGE -> "ro";
             case GET_ENTRY -> "rsp";
             case EXPECT_ENTRY, EXPECT_ENTRY_FITS -> "rsr";
             case SET_ENTRY, SWAP_ENTRY -> "rszr";
             case GROW -> "riii";
-            case SET_BYTES, SWAP_BYTES -> "ris";
+            case EXPECT_BYTES, SET_BYTES, SWAP_BYTES -> "ris";
             case CAS_REF -> "rirr";
             case CAS_LONG -> "rinn";
             case CAS_BYTES -> "riss";
-            case SWAP_ROOT -> "sr";
+            case SET_ROOT, SWAP_ROOT -> "sr";
             case CAS_ROOT -> "srr";
             case OPEN_CHANNEL -> "i";
             case SEND -> "rr";
             case ISSUE_TICKET -> "rnn";
-            case REDEEM_TICKET, ABORT -> "n";
+            case REDEEM_TICKET -> "n";
             case MIGRATE -> "mh";
             case GET_MOVE -> "r";
             case EXPECT_ROOT -> "sr";
-            case PREPARE -> "nhh1rz";
-            case COMMIT -> "nh";
             case CLAIM -> "nnh1rz";
             case IGNORE_CLAIMS -> "";
         };
@@ -192,6 +209,8 @@ final class HostileProgram implements Actor {
         for (int i = 0; i < signature.length(); i++) {
             switch (signature.charAt(i)) {
                 case 'z' -> out.bool(random.nextInt(8) == 0);
+                case 'b' -> out.u8((int) number(random));
+                case 'P' -> out.u16(1).u16((int) number(random));
                 case '1' -> out.i32(1);
                 case 'p' ->
                     PathLayout.writeEdge(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class ChannelTable {
     private final List<ChannelReceiver> lively = new ArrayList<>();
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
+    private final SendLines lines;
     public final HeldMessages held;
 
     private @Nullable CallFailure closing;
@@ -49,6 +51,7 @@ public final class ChannelTable {
         this.dispatcher = dispatcher;
         this.sessions = sessions;
         this.roots = roots;
+        lines = new SendLines(loop, ChannelSender.HELD_UP);
         held = new HeldMessages(loop, dispatcher, roots, this::releasing, this::checkSettled);
     }
 
@@ -58,6 +61,18 @@ public final class ChannelTable {
     }
 
     void send(OrderedSend send) {
+        int shard = Refs.shard(send.channel);
+        if (lines.isEmpty(shard)) sendNow(send);
+        else
+            lines.join(
+                    shard,
+                    send.request.deadlineNs(),
+                    Runnable::run,
+                    () -> sendNow(send),
+                    why -> dispatcher.fail(send.request, why));
+    }
+
+    private void sendNow(OrderedSend send) {
         senders.computeIfAbsent(
                         send.channel,
                         channel -> new ChannelSender(loop, dispatcher, idle -> senders.remove(channel, idle)))
@@ -77,10 +92,26 @@ public final class ChannelTable {
     /**
      * Begins a commit in its turn among the sends to these channels.
      *
+     * @param takeBlanks is given the home, if that has all the channels, and what to run once the commit needs no blanks from there
      * @param commit is given what it must show each deciding write to, before it submits that
      */
     public void afterEarlierSends(
-            ChangeSet changes, long deadlineNs, Caller<?> caller, Consumer<Consumer<Request>> commit) {
+            ChangeSet changes,
+            long deadlineNs,
+            Caller<?> caller,
+            BiConsumer<Integer, Runnable> takeBlanks,
+            Consumer<Consumer<Request>> commit) {
+        LaterSend inLine = new LaterSend(caller, () -> takePlace(changes, deadlineNs, caller, commit));
+        boolean sendsOnlyAtHome = changes.sendsOnlyAtHome();
+        int[] shards = changes.shardsOfChannels();
+        for (int i = 0; i < shards.length; i++) inLine.awaitOneMore();
+        for (int shard : shards) {
+            Consumer<Runnable> prepare = sendsOnlyAtHome ? ready -> takeBlanks.accept(shard, ready) : Runnable::run;
+            lines.join(shard, deadlineNs, prepare, inLine::oneFewer, inLine::fail);
+        }
+    }
+
+    private void takePlace(ChangeSet changes, long deadlineNs, Caller<?> caller, Consumer<Consumer<Request>> commit) {
         List<Position> positions = new ArrayList<>();
         LaterSend later = new LaterSend(caller, () -> commit.accept(decision -> keepBehind(positions, decision)));
         boolean sendsOnlyAtHome = changes.sendsOnlyAtHome();
@@ -196,6 +227,7 @@ public final class ChannelTable {
 
     /** The sends fail with all the other requests. */
     public void end(CallFailure why) {
+        lines.end(why);
         for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
         senders.clear();
         held.end(why);

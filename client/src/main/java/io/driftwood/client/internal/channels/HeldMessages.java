@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,7 +229,9 @@ public final class HeldMessages {
     private final class Acknowledgement extends Owed {
         Acknowledgement(Access.Acknowledge lease) {
             super(lease);
-            lease.addTo(this, LongUnaryOperator.identity());
+            op(Op.ACKNOWLEDGE);
+            ref(lease.object(), Use.TARGET);
+            ops.i64(lease.cell()).i32(lease.attempt());
         }
 
         @Override

@@ -2,33 +2,40 @@ package io.driftwood.client.internal.roots;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
-import io.driftwood.wire.Limit;
-import io.driftwood.wire.Op;
+import io.driftwood.wire.CommitWriter;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.driftwood.wire.RefWord;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Blank objects, reserved ahead on each shard where the program has lately wanted some. They are held like anything
- * else. A pool grows when someone has had to wait, shrinks when it is little used, and is given up when it is idle.
- * One that is wanted again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
+ * X1: the blanks that the program has leased ahead of need, in a pool for each shard and size class that it has lately used.
+ *
+ * <ol>
+ *   <li>A commit takes a blank for each of its new objects. A pool that is half empty asks for more, and the request rides in a
+ *       frame of commits.
+ *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own, so nothing ever waits here. The pool then grows.
+ *   <li>A pool shrinks when it is little used, and lets its blanks go when it is idle. They are then garbage. One that is wanted
+ *       again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
+ * </ol>
  */
 public final class BlankPools {
     private static final int MIN_STOCK = 8;
 
-    /** A pool has up to twice this, which leaves room in a root update for what else is held (L2). */
-    private static final int MAX_STOCK = 2048;
+    /** A pool has up to twice this. Several of them fit in a root update, beside what else is held (L2). */
+    private static final int MAX_STOCK = 1024;
 
     private static final int MAX_IDLE_STOCK = 128;
-    private static final int MAX_AT_ONCE = 1024;
-    private static final int MAX_WAITING = Limit.WAITING_RESERVATIONS.max();
     private static final long REVIEW_NS = 500 * MS;
     private static final int MIN_KEPT_REVIEWS = 2;
     private static final int MAX_KEPT_REVIEWS = 120;
@@ -37,33 +44,8 @@ public final class BlankPools {
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
-
-    private final Map<Integer, Pool> pools = new LinkedHashMap<>();
-    private boolean reviewing;
-
-    private static final class Order {
-        final long[] ids;
-        final RootSet rootSet;
-        final Caller<long[]> caller;
-        int missing;
-        boolean failed;
-
-        Order(int count, RootSet rootSet, Caller<long[]> caller) {
-            this.ids = new long[count];
-            this.rootSet = rootSet;
-            this.caller = caller;
-            this.missing = count;
-        }
-
-        void fail(CallFailure failure) {
-            if (missing == 0 || failed) return;
-            failed = true;
-            // A blank that nobody holds is garbage, so a lost refill is no effect of the caller's.
-            caller.failed(new CallFailure(failure.kind(), failure.message()));
-        }
-    }
-
-    private record Wanted(Order order, int index) {}
+    private final ByShard<@Nullable Pool[]> byClass = new ByShard<>();
+    private final List<Pool> pools = new ArrayList<>();
 
     public BlankPools(ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots) {
         this.loop = loop;
@@ -71,148 +53,164 @@ public final class BlankPools {
         this.roots = roots;
     }
 
-    /** Gives a blank of each shard. R7: the map may lack one that a reference has named, and then its refill waits for a newer map. */
-    public void reserve(int[] shards, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
-        Order order = new Order(shards.length, rootSet, caller);
-        if (shards.length == 0) caller.done(order.ids);
-        for (int i = 0; i < shards.length && !order.failed; i++) pool(shards[i]).want(order, i);
-        if (order.missing > 0)
-            loop.after(
-                    deadlineNs - loop.now(), () -> order.fail(CallFailure.refused("a shard gave no blanks in time")));
+    /** Moves a blank to the root set and returns it, or returns NULL if there is none. */
+    public long take(int shard, int sizeClass, RootSet rootSet) {
+        Pool pool = pool(shard, sizeClass);
+        pool.noteUse();
+        if (pool.stock.count() > 0) return pool.take(rootSet);
+        pool.hasRunOut = true;
+        // Objects with text in them are of many sizes. A cell that is a little too large costs less than a wait.
+        @Nullable Pool[] others = byClass.get(shard);
+        for (int larger = sizeClass + 1; larger <= Math.min(sizeClass * 5 / 4, SizeClasses.COUNT - 1); larger++) {
+            Pool other = others[larger];
+            if (other != null && other.stock.count() > 0) return other.take(rootSet);
+        }
+        return Refs.NULL;
     }
 
-    private Pool pool(int shard) {
-        Pool pool = pools.get(shard);
-        if (pool == null) {
-            pool = new Pool(shard);
-            pools.put(shard, pool);
-            if (!reviewing) loop.after(REVIEW_NS, this::review);
-            reviewing = true;
-        }
+    /** The blank must be held at this instant, and no request that has run, or may yet run, may have filled or posted it. */
+    public void giveBack(long blank, int sizeClass) {
+        Pool pool = pool(Refs.shard(blank), sizeClass);
+        if (pool.stock.count() < 3 * pool.target) pool.stock.addFirst(blank);
+    }
+
+    private Pool pool(int shard, int sizeClass) {
+        @Nullable Pool[] ofShard = byClass.find(shard);
+        if (ofShard == null) ofShard = byClass.add(shard, new @Nullable Pool[SizeClasses.COUNT]);
+        Pool pool = ofShard[sizeClass];
+        if (pool != null) return pool;
+        if (pools.isEmpty()) loop.after(REVIEW_NS, this::review);
+        pool = new Pool(shard, sizeClass);
+        ofShard[sizeClass] = pool;
+        pools.add(pool);
         return pool;
     }
 
     private void review() {
-        pools.values().removeIf(Pool::review);
-        reviewing = !pools.isEmpty();
-        if (reviewing) loop.after(REVIEW_NS, this::review);
+        pools.removeIf(Pool::review);
+        if (!pools.isEmpty()) loop.after(REVIEW_NS, this::review);
+    }
+
+    private BlankRing emptyStock() {
+        BlankRing stock = new BlankRing();
+        roots.list(stock);
+        return stock;
     }
 
     private final class Pool {
-        private final int shard;
+        final int shard;
+        final int sizeClass;
+        BlankRing stock = emptyStock();
 
-        /** One set for each refill, used oldest first. */
-        private final ArrayDeque<RootSet> stock = new ArrayDeque<>();
+        /** It asks for more when it has fewer than this. */
+        int target = MIN_STOCK;
 
-        private final ArrayDeque<Wanted> waiting = new ArrayDeque<>();
-        private int usedOfOldest;
-        private int available;
-        private int coming;
-        private int target = MIN_STOCK;
-        private int usedLately;
-        private int idleReviews;
-        private int keptReviews = MIN_KEPT_REVIEWS;
-        private boolean refillDue;
+        boolean isRefilling;
 
-        private Pool(int shard) {
+        /** Since its last refill. */
+        boolean hasRunOut;
+
+        int usedLately;
+        int idleReviews;
+        int keptReviews = MIN_KEPT_REVIEWS;
+
+        Pool(int shard, int sizeClass) {
             this.shard = shard;
+            this.sizeClass = sizeClass;
         }
 
-        private void want(Order order, int index) {
+        void noteUse() {
             usedLately++;
             if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
-
-            if (available > 0) give(order, index);
-            else if (waiting.size() < MAX_WAITING) waiting.add(new Wanted(order, index));
-            else order.fail(CallFailure.refused("shard " + shard + ": " + Limit.WAITING_RESERVATIONS.reached()));
-            if (refillDue || available + coming >= target + waiting.size()) return;
-            // After this turn's other orders, so that one refill serves them all.
-            refillDue = true;
-            loop.beforeFlush(this::refill);
+            if (isRefilling || stock.count() > target) return;
+            isRefilling = true;
+            // After this turn's other commits, so that it makes up for them too.
+            loop.beforeFlush(() -> dispatcher.submit(new Refill(this), loop.now() + REFILL_NS));
         }
 
-        private void give(Order order, int index) {
-            RootSet oldest = stock.element();
-            order.ids[index] = roots.take(oldest, usedOfOldest++);
-            roots.hold(order.rootSet, order.ids[index]);
-            available--;
-            if (usedOfOldest == oldest.size()) {
-                roots.release(stock.remove());
-                usedOfOldest = 0;
-            }
-            if (--order.missing == 0) order.caller.done(order.ids);
+        long take(RootSet rootSet) {
+            long blank = stock.removeFirst();
+            roots.move(blank, stock, rootSet);
+            return blank;
         }
 
-        private void refill() {
-            refillDue = false;
-            int wanted = 2 * target + waiting.size() - available - coming;
-            for (; wanted > 0; wanted -= MAX_AT_ONCE)
-                dispatcher.submit(new Refill(Math.min(wanted, MAX_AT_ONCE)), loop.now() + REFILL_NS);
-        }
-
-        /** True if the pool is empty, and can be forgotten. */
-        private boolean review() {
-            waiting.removeIf(wanted -> wanted.order.failed);
-            if (waiting.size() > coming) refill();
+        /** True if the pool has gone. */
+        boolean review() {
             if (usedLately < target) target = Math.max(MIN_STOCK, target / 2);
             idleReviews = usedLately == 0 ? idleReviews + 1 : 0;
             usedLately = 0;
-            if (coming > 0 || !waiting.isEmpty()) return false;
+            if (idleReviews > MAX_KEPT_REVIEWS) {
+                roots.release(stock);
+                byClass.get(shard)[sizeClass] = null;
+                return true;
+            }
             // A large stock is not worth its memory for long.
-            if (idleReviews >= (available > MAX_IDLE_STOCK ? MIN_KEPT_REVIEWS : keptReviews)) dropStock();
-            return idleReviews >= MAX_KEPT_REVIEWS;
-        }
-
-        private void dropStock() {
-            stock.forEach(roots::release);
-            stock.clear();
-            usedOfOldest = 0;
-            available = 0;
-            target = MIN_STOCK;
-        }
-
-        private void failWaiting(CallFailure failure) {
-            while (!waiting.isEmpty()) waiting.remove().order.fail(failure);
-        }
-
-        private final class Refill extends Request {
-            private final int count;
-
-            Refill(int count) {
-                super(3);
-                this.count = count;
-                coming += count;
-                where(Where.shard(shard));
-                op(Op.RESERVE);
-                ops.u16(count);
-            }
-
-            @Override
-            protected void onReply(Reader in) {
-                Reader blanks = new Reader().slice(in, 8 * count);
-                RootSet rootSet = new RootSet();
-                while (blanks.hasMore()) roots.hold(rootSet, blanks.i64());
-                stock.add(rootSet);
-                coming -= count;
-                available += rootSet.size();
-                if (!waiting.isEmpty() && usedLately > target) target = Math.min(MAX_STOCK, 2 * target);
-                while (available > 0 && !waiting.isEmpty()) {
-                    Wanted next = waiting.remove();
-                    if (!next.order.failed) give(next.order, next.index);
-                }
-            }
-
-            @Override
-            protected void onFailure(CallFailure failure) {
-                coming -= count;
+            if (stock.count() > 0 && idleReviews >= (stock.count() > MAX_IDLE_STOCK ? MIN_KEPT_REVIEWS : keptReviews)) {
+                roots.release(stock);
+                stock = emptyStock();
                 target = MIN_STOCK;
-                // After a plain refusal, the next review tries again for those who still have time.
-                if (failure.kind() != CallFailure.Kind.REFUSED) failWaiting(failure);
             }
+            return false;
         }
     }
 
-    public void end(CallFailure why) {
-        for (Pool pool : pools.values()) pool.failWaiting(why);
+    /** Leases blanks into a pool. R7: the map may lack a shard that a reference has named, and then it waits for a newer map. */
+    public abstract class BlankLease extends Request {
+        private final int shard;
+        private final int sizeClass;
+        private final int least;
+
+        protected BlankLease(int shard, int sizeClass, int least, int most) {
+            super(6);
+            this.shard = shard;
+            this.sizeClass = sizeClass;
+            this.least = least;
+            where(Where.shard(shard));
+            CommitWriter.leaseRefs(beginWrite(), sizeClass, least, most);
+        }
+
+        /** As many as it had to have can now be {@link #take taken}, until this returns. */
+        protected abstract void granted();
+
+        protected final long take(RootSet rootSet) {
+            return pool(shard, sizeClass).take(rootSet);
+        }
+
+        @Override
+        protected final void onReply(Reader in) {
+            BlankRing stock = pool(shard, sizeClass).stock;
+            while (in.hasMore()) {
+                RefWord word = RefWord.read(in);
+                for (long mask = word.mask(); mask != 0; mask &= mask - 1) {
+                    long blank = word.ref(shard, Long.numberOfTrailingZeros(mask));
+                    stock.addLast(blank);
+                    roots.acquired(blank);
+                }
+            }
+            if (stock.count() < least) throw new MalformedException("a lease has too few blanks");
+            granted();
+        }
+    }
+
+    /** It must have none, so a shard that is short of room keeps what it has for commits that are waiting. */
+    private final class Refill extends BlankLease {
+        private final Pool pool;
+
+        Refill(Pool pool) {
+            super(pool.shard, pool.sizeClass, 0, Math.max(pool.target, 2 * pool.target - pool.stock.count()));
+            this.pool = pool;
+        }
+
+        @Override
+        protected void granted() {
+            if (pool.hasRunOut && pool.usedLately > pool.target) pool.target = Math.min(MAX_STOCK, 2 * pool.target);
+            pool.hasRunOut = false;
+            pool.isRefilling = false;
+        }
+
+        @Override
+        protected void onFailure(CallFailure failure) {
+            pool.isRefilling = false;
+        }
     }
 }

@@ -48,14 +48,25 @@ public final class ProgramRoots implements RequestListener {
         }
     }
 
-    public void release(RootSet rootSet) {
-        table.release(rootSet);
-        if (rootSet.listed) updates.pollSoon();
+    public void release(RootHolder holder) {
+        table.release(holder);
+        if (holder.listed) updates.pollSoon();
     }
 
-    /** Removes one reference from a set, and returns it. */
-    long take(RootSet rootSet, int at) {
-        return table.take(rootSet, at);
+    /** From now on, all that is in the holder is held. */
+    void list(RootHolder holder) {
+        table.add(holder);
+    }
+
+    /** A listed holder has been given a reference from the reply that is being read. */
+    void acquired(long ref) {
+        report.acquired(ref);
+    }
+
+    /** The reference has just been taken out of one holder, and goes in a root set. */
+    void move(long ref, RootHolder from, RootSet to) {
+        table.removed(from, ref);
+        hold(to, ref);
     }
 
     /** How many references the program's scopes hold. */

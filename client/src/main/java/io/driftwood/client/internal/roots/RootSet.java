@@ -46,10 +46,6 @@ public final class RootSet extends RootHolder {
         return true;
     }
 
-    void clear(int index) {
-        chunk(index)[index % CHUNK] = 0;
-    }
-
     @Override
     int size() {
         return size;

@@ -55,12 +55,9 @@ final class RootTable {
         if (rootSet.add(ref)) handles++;
     }
 
-    /** Removes one reference from a set. */
-    long take(RootSet rootSet, int at) {
-        long ref = rootSet.get(at);
-        rootSet.clear(at);
-        if (scanner != null && rootSet.passedBy != scan) scanner.visit(ref);
-        return ref;
+    /** The holder no longer has this reference, which a scan that is under way must still be shown. */
+    void removed(RootHolder holder, long ref) {
+        if (scanner != null && holder.passedBy != scan) scanner.visit(ref);
     }
 
     void release(RootHolder holder) {

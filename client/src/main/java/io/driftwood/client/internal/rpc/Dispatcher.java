@@ -142,7 +142,7 @@ public final class Dispatcher implements OutcomeHandler {
         }
         int shard = aim(request);
         if (request.onlyAt != ShardSelector.NONE) {
-            if (shard != ShardSelector.NONE && shard != request.onlyAt) {
+            if (shard != ShardSelector.NONE && (shard != request.onlyAt || request.hasTargetsOutOfOrder())) {
                 decline(request, Outcome.MOVED);
                 return;
             }
@@ -367,7 +367,7 @@ public final class Dispatcher implements OutcomeHandler {
             case CLAIMED -> giveWay(request, shard);
             case UNDELIVERED ->
                 awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
-            case OUTBOX_FULL, ABORTED -> decline(request, outcome);
+            case OUTBOX_FULL, ABORTED, OUT_OF_BOUNDS -> decline(request, outcome);
             case BUSY -> {
                 String why = in.hasMore() ? ": " + in.string() : "";
                 retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));

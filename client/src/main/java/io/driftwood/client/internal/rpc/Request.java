@@ -29,6 +29,7 @@ public abstract class Request {
     private int[] uses = NONE;
 
     private int count;
+    private int ascendsFrom = Integer.MAX_VALUE;
 
     /** The references themselves, once a hint has taken the place of any in {@link #ops}. */
     private long @Nullable [] homes;
@@ -181,7 +182,7 @@ public abstract class Request {
     }
 
     /** X9: from now on it may write claimed objects. */
-    final void ignoreClaims() {
+    protected void ignoreClaims() {
         int length = ops.length();
         ops.u8(0);
         System.arraycopy(ops.array(), 0, ops.array(), 1, length);
@@ -199,15 +200,37 @@ public abstract class Request {
         writes |= op.writes();
     }
 
+    /** For a request that is not a batch, and so must be logged. Its bytes go to the writer that is returned. */
+    protected final Writer beginWrite() {
+        writes = true;
+        return ops;
+    }
+
     public final void ref(long ref, Use use) {
-        noteUse(use);
+        noteRefAt(ops.length(), use);
         ops.i64(ref);
     }
 
-    private void noteUse(Use use) {
+    /** For a reference that is written straight to {@link #ops}. */
+    public final void noteRefAt(int offset, Use use) {
         if (count == uses.length)
-            uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 24) : 2 * count);
-        uses[count++] = ops.length() << 2 | use.ordinal();
+            uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 40) : 2 * count);
+        uses[count++] = offset << 2 | use.ordinal();
+    }
+
+    /** The shard requires the targets that are added from now on to ascend. If a newer hint would upset that, it is declined as MOVED. */
+    public final void beginAscendingTargets() {
+        ascendsFrom = count;
+    }
+
+    final boolean hasTargetsOutOfOrder() {
+        long last = Long.MIN_VALUE;
+        for (int i = ascendsFrom; i < count; i++) {
+            if (use(i) != Use.TARGET) continue;
+            if (aim(i) < last) return true;
+            last = aim(i);
+        }
+        return false;
     }
 
     public final void where(Where where) {

@@ -2,12 +2,10 @@ package io.driftwood.client.internal.transactions;
 
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.Request.Use;
-import io.driftwood.wire.Bytes;
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Op;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
-import java.util.function.LongUnaryOperator;
+import io.driftwood.wire.Writer;
 
 /**
  * One thing that a transaction checks or changes in an existing object, a channel or a named root. A reference that it
@@ -31,20 +29,9 @@ public sealed interface Access {
         return this instanceof Send || this instanceof Acknowledge || this instanceof ExpectLease;
     }
 
-    /** Whether it reads or changes fields. A participant is told to lock such objects, and takes any other lock by itself (X5). */
+    /** Whether it reads or changes fields.  */
     default boolean isOnFields() {
         return object() != Refs.NULL && !isOnChannel();
-    }
-
-    /** The reference that it stores, or NULL. */
-    default long stored() {
-        return Refs.NULL;
-    }
-
-    /** Whether it clears a reference, an entry or a named root, or removes a message. */
-    default boolean unlinks() {
-        if (this instanceof Acknowledge) return true;
-        return (this instanceof SetRef || this instanceof PutEntry || this instanceof SetRoot) && stored() == Refs.NULL;
     }
 
     /** The least that it adds to a request. */
@@ -52,28 +39,22 @@ public sealed interface Access {
         return Long.BYTES;
     }
 
-    /** @param resolve gives what a request is to say in place of a name */
-    void addTo(Request request, LongUnaryOperator resolve);
+    /** @param blanks what the request is to say in place of each name */
+    void addTo(Request request, long[] blanks);
 
-    private static Request begin(Request request, Op op, long object) {
-        request.op(op);
-        request.ref(object, Use.TARGET);
-        return request;
+    /** Notes the target of the guard or edit that is written next, to the writer that is returned. It follows the code. */
+    private static Writer aimed(Request request) {
+        request.noteRefAt(request.ops.length() + 1, Use.TARGET);
+        return request.ops;
     }
 
-    /** A name or null is not held, and cannot be exported. */
-    static void store(Request request, long ref) {
-        if (ref == Refs.NULL || Refs.isName(ref)) request.ops.i64(ref);
-        else request.ref(ref, Use.VALUE);
+    private static long resolve(long ref, long[] blanks) {
+        return Refs.isName(ref) ? blanks[Refs.slot(ref)] : ref;
     }
 
-    static void storeImage(Request request, byte[] image, LongUnaryOperator resolve) {
-        long header = Bytes.i64(image, 0);
-        request.ops.i64(header);
-        int count = ObjectLayout.refs(header);
-        for (int field = 0; field < count; field++)
-            store(request, resolve.applyAsLong(Bytes.i64(image, ObjectLayout.refOffset(field))));
-        request.ops.raw(image, ObjectLayout.refOffset(count), image.length - ObjectLayout.refOffset(count));
+    /** Notes the reference that ends the edit which has just been written. */
+    private static void noteStored(Request request, long ref) {
+        if (ref != Refs.NULL) request.noteRefAt(request.ops.length() - Long.BYTES, Use.VALUE);
     }
 
     /** The object was read, and had the image that lies in these bytes. */
@@ -89,8 +70,8 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.EXPECT_IMAGE, object).ops.raw(bytes, at, size);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectImage(aimed(request), object, bytes, at, size);
         }
     }
 
@@ -102,8 +83,8 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.EXPECT_REF, object).ops.i32(field).i64(value);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectRef(aimed(request), object, field, value);
         }
     }
 
@@ -115,9 +96,9 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.EXPECT_LONG, object).ops.i32(TableLayout.TAG).i64(tag);
-            begin(request, Op.EXPECT_ENTRY, object).ops.bytes(key).i64(value);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectLong(aimed(request), object, TableLayout.TAG, tag);
+            CommitWriter.expectEntry(aimed(request), object, key, value);
         }
     }
 
@@ -128,23 +109,23 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.EXPECT_TYPE, object).ops.u16(type);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectType(aimed(request), object, type);
         }
     }
 
     record SetRef(long object, int field, long stored) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.SET_REF, object).ops.i32(field);
-            store(request, resolve.applyAsLong(stored));
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setRef(aimed(request), object, field, resolve(stored, blanks));
+            noteStored(request, stored);
         }
     }
 
     record SetLong(long object, int field, long value) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.SET_LONG, object).ops.i32(field).i64(value);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setLong(aimed(request), object, field, value);
         }
     }
 
@@ -155,16 +136,16 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.SET_BYTES, object).ops.i32(field).bytes(value);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setBytes(aimed(request), object, field, value);
         }
     }
 
     record PutEntry(long object, byte[] key, int capacity, long stored) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.SET_ENTRY, object).ops.bytes(key).u8(capacity);
-            store(request, resolve.applyAsLong(stored));
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setEntry(aimed(request), object, key, capacity, resolve(stored, blanks));
+            noteStored(request, stored);
         }
     }
 
@@ -176,31 +157,32 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            storeImage(begin(request, Op.SET_IMAGE, object), image, resolve);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setImage(aimed(request), object);
+            CommitEncoder.writeImage(request, image, blanks, false);
         }
     }
 
     record Grow(long object, int refs, int longs, int blobs) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.GROW, object).ops.i32(refs).i32(longs).i32(blobs);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.grow(aimed(request), object, refs, longs, blobs);
         }
     }
 
     /** @param stored the message, which is a new object on the channel's shard */
     record Send(long object, long stored) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.SEND, object).ops.i64(resolve.applyAsLong(stored));
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.send(aimed(request), object, resolve(stored, blanks));
         }
     }
 
     /** T2: removes a leased message from the channel, unless that lease has ended. */
     record Acknowledge(long object, long cell, int attempt) implements Access {
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.ACKNOWLEDGE, object).ops.i64(cell).i32(attempt);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.acknowledge(aimed(request), object, cell, attempt);
         }
     }
 
@@ -216,8 +198,8 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            begin(request, Op.EXPECT_LEASE, object).ops.i64(cell).i32(attempt);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectLease(aimed(request), object, cell, attempt);
         }
     }
 
@@ -238,9 +220,8 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            request.op(Op.EXPECT_ROOT);
-            request.ops.bytes(name).i64(value);
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectRoot(request.ops, name, value);
         }
     }
 
@@ -256,10 +237,9 @@ public sealed interface Access {
         }
 
         @Override
-        public void addTo(Request request, LongUnaryOperator resolve) {
-            request.op(Op.SWAP_ROOT);
-            request.ops.bytes(name);
-            store(request, resolve.applyAsLong(stored));
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.setRoot(request.ops, name, resolve(stored, blanks));
+            noteStored(request, stored);
         }
     }
 }

@@ -1,30 +1,21 @@
 package io.driftwood.client.internal.transactions;
 
-import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Refs;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that one attempt at a transaction asks of the cluster.
  *
  * @param reads what must still be so at the commit
  * @param writes in the order that they were made
- * @param created by their names
  */
-public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject> created) {
-    /**
-     * @param place null for the shard of what the transaction changes. A neighbour may be the name of an earlier new object
-     * @param image may hold names
-     */
-    public record NewObject(@Nullable Where place, byte[] image) {}
-
+public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects created) {
     /** Then its commit leaves nothing in doubt, however it ends. */
     public boolean onlyReads() {
-        return writes.isEmpty() && created.isEmpty();
+        return writes.isEmpty() && created.count() == 0;
     }
 
     /** The objects that it checks or changes. */
@@ -45,9 +36,13 @@ public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject>
                 .toArray();
     }
 
+    public int[] shardsOfChannels() {
+        return LongStream.of(channels()).mapToInt(Refs::shard).distinct().toArray();
+    }
+
     /** X6: whether all that it sends is sure to be in the deciding write. A send is prepared only if the home must be elsewhere. */
     public boolean sendsOnlyAtHome() {
-        return LongStream.of(channels()).map(Refs::shard).distinct().count() <= 1 && !changesRoots();
+        return shardsOfChannels().length <= 1 && !changesRoots();
     }
 
     boolean changesRoots() {

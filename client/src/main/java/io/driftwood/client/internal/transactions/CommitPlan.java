@@ -5,48 +5,41 @@ import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Request;
-import io.driftwood.client.internal.rpc.Request.Use;
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockMode;
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which shard gets which part of a {@link ChangeSet}, going by where objects were last seen, and the requests that say so. */
-final class CommitPlan implements LongUnaryOperator {
+/** Which shard gets which part of a {@link ChangeSet}, going by where objects were last seen. */
+final class CommitPlan {
     /** More than this would crowd others out of the outbox, and a second pass through a log would cost more than a round. */
     private static final int MAX_POSTED_BYTES = 16 << 10;
 
     private static final int[] NO_SHARDS = {};
+    private static final Portion NOTHING = new Portion(List.of(), List.of());
 
     private final ChangeSet changes;
+    private final NewObjects created;
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
-    private final List<Access> atHome = new ArrayList<>();
-    /** The other shards whose existing objects take part. */
-    private Map<Integer, List<Access>> participants = Map.of();
+    private Portion atHome;
 
-    /** The shards that get new objects by choice. */
-    private final BitSet chosen = new BitSet();
+    /** The other shards whose existing objects take part, in ascending order. */
+    private Map<Integer, Portion> participants = Map.of();
 
-    // By the name of a new object.
+    /** The shards that get new objects by choice, or null if none does. */
+    private @Nullable BitSet chosen;
+
+    /** By the name of a new object. */
     private final int[] shards;
-    private final boolean[] takesBlank;
-    /** A blank, or a name in its own shard's request. After the commit, the object. */
-    final long[] refs;
 
     /** A place for which the map has no shard. */
     @Nullable
@@ -58,36 +51,82 @@ final class CommitPlan implements LongUnaryOperator {
     /** X1: whether the home shard delivers other shards' new objects. Otherwise they are written first. */
     private boolean posts;
 
+    /** What one shard is to check and change in its existing objects. */
+    record Portion(List<Access> guards, List<Access> edits) {
+        static Portion empty() {
+            return new Portion(new ArrayList<>(), new ArrayList<>());
+        }
+
+        long minBytes() {
+            long bytes = 0;
+            for (int i = 0; i < guards.size(); i++) bytes += guards.get(i).minBytes();
+            for (int i = 0; i < edits.size(); i++) bytes += edits.get(i).minBytes();
+            return bytes;
+        }
+
+        /** Enough, unless it has keys or names of roots. */
+        int likelyBytes() {
+            return (int) minBytes() + 13 * (guards.size() + edits.size());
+        }
+
+        /** X5: one for each object, message and named root. */
+        long locks() {
+            List<Access> all = Stream.concat(guards.stream(), edits.stream()).toList();
+            return all.stream()
+                            .filter(Access::isOnFields)
+                            .mapToLong(Access::object)
+                            .distinct()
+                            .count()
+                    + all.stream().filter(access -> !access.isOnFields()).count();
+        }
+    }
+
     CommitPlan(ChangeSet changes, ShardSelector selector, ForwardingCache forwarding) {
         this.changes = changes;
+        this.created = changes.created();
         this.selector = selector;
         this.forwarding = forwarding;
-        shards = new int[changes.created().size()];
-        takesBlank = new boolean[shards.length];
-        refs = new long[shards.length];
+        atHome = new Portion(changes.reads(), changes.writes());
+        shards = new int[created.count()];
     }
 
     /** Returns what is wrong, if anything is. The plan is of no use either if it leaves something {@link #unplaced}. */
     @Nullable
-    CallFailure route(IntPredicate mayPostAt) {
-        chooseHome();
-        for (Access read : changes.reads()) assign(read);
-        for (Access write : changes.writes()) assign(write);
+    CallFailure route(boolean mayPost) {
+        if (areFieldsAtHome(changes.writes()) && areFieldsAtHome(changes.reads())) mainShard = home;
+        else shareOut();
         unplaced = placeNewObjects();
         if (unplaced != null) return null;
         long longest = longestRequestAtLeast();
         if (longest > Request.MAX_BYTES) return CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest));
-        posts = participants.isEmpty() && mayPostAt.test(home) && fitsInBlanks();
-        if (posts) for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
-        else blankWhatOtherShardsName();
+        posts = mayPost && !takesLocks() && fitsInOutbox();
         if (!takesLocks()) return null;
-        for (List<Access> accesses : participants.values()) {
-            int count = locks(accesses).size();
-            for (Access access : accesses) if (!access.isOnFields()) count++;
-            if (count > Limit.TRANSACTION_LOCKS.max())
-                return CallFailure.badArgument(Limit.TRANSACTION_LOCKS.exceededBy(count));
+        int maxLocks = Limit.TRANSACTION_LOCKS.max();
+        for (Portion portion : participants.values()) {
+            if (portion.guards.size() + portion.edits.size() > maxLocks && portion.locks() > maxLocks)
+                return CallFailure.badArgument(Limit.TRANSACTION_LOCKS.exceededBy(portion.locks()));
         }
         return null;
+    }
+
+    /** The usual case, in which there is nothing to choose. The first object that it meets decides the home. */
+    private boolean areFieldsAtHome(List<Access> accesses) {
+        for (int i = 0; i < accesses.size(); i++) {
+            Access access = accesses.get(i);
+            long object = access.object();
+            if (object == Refs.NULL || access.isOnChannel()) return false;
+            int shard = Refs.shard(forwarding.locationOf(object));
+            home = either(home, shard);
+            if (shard != home) return false;
+        }
+        return true;
+    }
+
+    private void shareOut() {
+        chooseHome();
+        atHome = Portion.empty();
+        for (Access read : changes.reads()) portionFor(read).guards.add(read);
+        for (Access write : changes.writes()) portionFor(write).edits.add(write);
     }
 
     /** The home takes no locks, so it had best be the shard where they would cost most. */
@@ -95,10 +134,7 @@ final class CommitPlan implements LongUnaryOperator {
         List<Access> writes = changes.writes();
         int firstWritten = firstShard(writes, Access::isOnFields);
         int roots = firstShard(writes, CommitPlan::isOnRoot);
-        // X5: anywhere else a write needs room for a before-image, even if it frees some.
-        int crowded = firstShard(writes, write -> write.isOnFields() && selector.isShortOfRoom(shardOf(write)));
-        mainShard =
-                either(either(roots, firstShard(changes.reads(), CommitPlan::isOnRoot)), either(crowded, firstWritten));
+        mainShard = either(either(roots, firstShard(changes.reads(), CommitPlan::isOnRoot)), firstWritten);
         mainShard = either(mainShard, firstShard(changes.reads(), Access::isOnFields));
 
         // A change of a root cannot be prepared, and a prepared send holds up the channel's other senders.
@@ -124,19 +160,20 @@ final class CommitPlan implements LongUnaryOperator {
         return isOnRoot(access) ? selector.choose(Where.ROOTS) : Refs.shard(forwarding.locationOf(access.object()));
     }
 
-    private void assign(Access access) {
+    private Portion portionFor(Access access) {
         int shard = shardOf(access);
-        if (shard != home && participants.isEmpty()) participants = new TreeMap<>();
-        (shard == home ? atHome : participants.computeIfAbsent(shard, none -> new ArrayList<>())).add(access);
+        if (shard == home) return atHome;
+        if (participants.isEmpty()) participants = new TreeMap<>();
+        return participants.computeIfAbsent(shard, none -> Portion.empty());
     }
 
     /** Returns a place for which there is no shard, if there is one. */
     private @Nullable Where placeNewObjects() {
         int anywhere = ShardSelector.NONE;
-        BitSet inMessages = placeMessages();
+        BitSet inMessages = changes.sends() ? placeMessages() : null;
         for (int name = 0; name < shards.length; name++) {
-            if (inMessages.get(name)) continue;
-            Where place = changes.created().get(name).place();
+            if (inMessages != null && inMessages.get(name)) continue;
+            Where place = created.place(name);
             if (place == null) place = mainShard == ShardSelector.NONE ? Where.ANYWHERE : null;
             if (place == null) {
                 shards[name] = orRoomier(mainShard);
@@ -144,8 +181,7 @@ final class CommitPlan implements LongUnaryOperator {
                 shards[name] = shards[Refs.slot(place.value())];
             } else if (place.kind() == Where.Kind.ANYWHERE) {
                 if (anywhere == ShardSelector.NONE) anywhere = selector.choose(place);
-                shards[name] = anywhere;
-                chosen.set(anywhere);
+                shards[name] = choose(anywhere);
             } else if (place.kind() == Where.Kind.NEAR || place.kind() == Where.Kind.PREFERRED) {
                 shards[name] = orRoomier(selector.choose(place));
             } else {
@@ -166,8 +202,8 @@ final class CommitPlan implements LongUnaryOperator {
             shards[Refs.slot(send.stored())] = shardOf(send);
             placed.set(Refs.slot(send.stored()));
         }
-        for (int name = 0; name < shards.length && !placed.isEmpty(); name++) {
-            Where place = changes.created().get(name).place();
+        for (int name = 0; name < shards.length; name++) {
+            Where place = created.place(name);
             if (place == null || !isNearNewObject(place) || !placed.get(Refs.slot(place.value()))) continue;
             shards[name] = shards[Refs.slot(place.value())];
             placed.set(name);
@@ -181,105 +217,63 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** An object need not be where it would be quickest to reach. */
     private int orRoomier(int preferred) {
-        int shard = selector.orRoomier(preferred);
+        return choose(selector.orRoomier(preferred));
+    }
+
+    private int choose(int shard) {
+        if (chosen == null) chosen = new BitSet();
         chosen.set(shard);
         return shard;
     }
 
     /** Whether it puts a new object on that shard which another plan would now put elsewhere. */
     boolean hasRoomElsewhere(int shard) {
-        return chosen.get(shard) && selector.orRoomier(shard) != shard;
+        return chosen != null && chosen.get(shard) && selector.orRoomier(shard) != shard;
     }
 
     boolean hasRoomElsewhere() {
-        return chosen.stream().anyMatch(this::hasRoomElsewhere);
+        return chosen != null && chosen.stream().anyMatch(this::hasRoomElsewhere);
     }
 
     /** So that a huge transaction is refused before it takes blanks, or is copied on the loop. 0 if it is small. */
     private long longestRequestAtLeast() {
-        long total = minBytes(changes.reads()) + minBytes(changes.writes());
-        for (int name = 0; name < shards.length; name++) total += image(name).length;
+        long total = atHome.minBytes();
+        if (takesLocks()) for (Portion portion : participants.values()) total += portion.minBytes();
+        for (int name = 0; name < shards.length; name++) total += putBytes(name);
         if (total <= Request.MAX_BYTES) return 0;
-        Map<Integer, Long> byShard = new TreeMap<>(Map.of(home, minBytes(atHome)));
-        participants.forEach((shard, accesses) -> byShard.put(shard, minBytes(accesses)));
-        for (int name = 0; name < shards.length; name++)
-            byShard.merge(shards[name], (long) image(name).length, Long::sum);
+        Map<Integer, Long> byShard = new TreeMap<>(Map.of(home, atHome.minBytes()));
+        participants.forEach((shard, portion) -> byShard.put(shard, portion.minBytes()));
+        for (int name = 0; name < shards.length; name++) byShard.merge(shards[name], (long) putBytes(name), Long::sum);
         return Collections.max(byShard.values());
     }
 
-    private static long minBytes(List<Access> accesses) {
-        long bytes = 0;
-        for (int i = 0; i < accesses.size(); i++) bytes += accesses.get(i).minBytes();
-        return bytes;
+    private int putBytes(int name) {
+        return Long.BYTES + created.image(name).length;
     }
 
     /** X2: a delivery cannot be refused, so it must fit in the room that its blank has claimed. */
-    private boolean fitsInBlanks() {
+    private boolean fitsInOutbox() {
         int bytes = 0;
         for (int name = 0; name < shards.length; name++) {
             if (shards[name] == home) continue;
-            bytes += image(name).length;
-            if (image(name).length > ObjectLayout.BLANK_BYTES || bytes > MAX_POSTED_BYTES) return false;
+            int size = created.image(name).length;
+            bytes += size;
+            if (size > SizeClasses.MAX_CELL_BYTES || bytes > MAX_POSTED_BYTES) return false;
         }
         return true;
     }
 
-    /** A name means something only in its own request, and every request is made before any is sent. */
-    private void blankWhatOtherShardsName() {
-        for (int name = 0; name < shards.length; name++) blankIfNamedFrom(shards[name], image(name));
-        for (int i = 0; i < atHome.size(); i++) blankIfNamedFrom(home, atHome.get(i));
-        // A participant's writes come before its new objects, so they count as another shard's. Its sends come after.
-        for (List<Access> accesses : participants.values())
-            for (Access access : accesses) if (!access.isOnChannel()) blankIfNamedFrom(ShardSelector.NONE, access);
+    /** Where a new object goes. */
+    int shardOf(int name) {
+        return shards[name];
     }
 
-    private void blankIfNamedFrom(int shard, Access access) {
-        if (access instanceof Access.SetImage set) blankIfNamedFrom(shard, set.image());
-        else blankIfNamedFrom(shard, access.stored());
+    Portion portionOf(int shard) {
+        return shard == home ? atHome : participants.getOrDefault(shard, NOTHING);
     }
 
-    private void blankIfNamedFrom(int shard, byte[] image) {
-        for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
-            blankIfNamedFrom(shard, Bytes.i64(image, ObjectLayout.refOffset(field)));
-    }
-
-    private void blankIfNamedFrom(int shard, long ref) {
-        if (Refs.isName(ref) && shards[Refs.slot(ref)] != shard) takesBlank[Refs.slot(ref)] = true;
-    }
-
-    private byte[] image(int name) {
-        return changes.created().get(name).image();
-    }
-
-    /** Where each blank is to come from. */
-    int[] blanksWanted() {
-        int count = 0;
-        for (boolean takes : takesBlank) if (takes) count++;
-        int[] places = new int[count];
-        for (int name = shards.length - 1; name >= 0; name--) if (takesBlank[name]) places[--count] = shards[name];
-        return places;
-    }
-
-    void useBlanks(long[] blanks) {
-        int used = 0;
-        for (int name = 0; name < refs.length; name++) if (takesBlank[name]) refs[name] = blanks[used++];
-    }
-
-    /** Numbers the objects that a shard is to allocate, as its request will. */
-    private void nameAllocations(int shard) {
-        int allocated = 0;
-        for (int name = 0; name < refs.length; name++)
-            if (isAllocatedBy(shard, name)) refs[name] = Refs.name(allocated++);
-    }
-
-    boolean isAllocatedBy(int shard, int name) {
-        return shards[name] == shard && !takesBlank[name];
-    }
-
-    /** What a request is to say in place of a reference. */
-    @Override
-    public long applyAsLong(long ref) {
-        return Refs.isName(ref) ? refs[Refs.slot(ref)] : ref;
+    boolean posts() {
+        return posts;
     }
 
     boolean takesLocks() {
@@ -290,82 +284,20 @@ final class CommitPlan implements LongUnaryOperator {
         return participants.containsKey(shard);
     }
 
+    int[] participants() {
+        int[] all = new int[participants.size()];
+        int count = 0;
+        for (int participant : participants.keySet()) all[count++] = participant;
+        return all;
+    }
+
     /** The shards that must be written before the home is. */
     int[] firstRound() {
         if (posts) return NO_SHARDS;
-        int[] all = Arrays.copyOf(shards, shards.length + participants.size());
-        int count = shards.length;
-        if (takesLocks()) for (int participant : participants.keySet()) all[count++] = participant;
-        Arrays.sort(all);
-        count = 0;
-        for (int shard : all) if (shard != home && (count == 0 || shard != all[count - 1])) all[count++] = shard;
-        return Arrays.copyOf(all, count);
-    }
-
-    /** X5. Nobody can reach the new objects before the commit, so they need neither locks nor undoing. */
-    void writeFirstRound(int shard, Request request, long number, int patienceMs, boolean hasTurn) {
-        nameAllocations(shard);
-        List<Access> accesses = participants.getOrDefault(shard, List.of());
-        if (!accesses.isEmpty()) {
-            Map<Long, Boolean> locks = locks(accesses);
-            request.op(Op.PREPARE);
-            request.ops.i64(number).u16(home).u16(patienceMs).i32(locks.size());
-            LockMode toWrite = unlinksAndMakesNothing() ? LockMode.TO_UNLINK : LockMode.EXCLUSIVE;
-            locks.forEach((object, isExclusive) -> {
-                request.ref(object, Use.TARGET);
-                request.ops.code(isExclusive ? toWrite : LockMode.SHARED);
-            });
-            if (hasTurn) request.op(Op.IGNORE_CLAIMS);
-        }
-        for (Access access : accesses) if (!(access instanceof Access.Send)) access.addTo(request, this);
-        for (int name = 0; name < shards.length; name++)
-            if (shards[name] == shard) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
-        for (Access access : accesses) if (access instanceof Access.Send) access.addTo(request, this);
-    }
-
-    private boolean unlinksAndMakesNothing() {
-        return changes.created().isEmpty() && changes.writes().stream().anyMatch(Access::unlinks);
-    }
-
-    /** For each object, whether its lock is exclusive. */
-    private static Map<Long, Boolean> locks(List<Access> accesses) {
-        Map<Long, Boolean> locks = new LinkedHashMap<>();
-        for (Access access : accesses)
-            if (access.isOnFields()) locks.merge(access.object(), access.writes(), Boolean::logicalOr);
-        return locks;
-    }
-
-    /** X1, X6. The checks come first, so that a conflict costs little, and the new objects' references first among the results. */
-    void writeCommit(Request request, long number, boolean hasTurn) {
-        nameAllocations(home);
-        if (hasTurn) request.op(Op.IGNORE_CLAIMS);
-        int next = 0;
-        while (next < atHome.size() && !atHome.get(next).writes())
-            atHome.get(next++).addTo(request, this);
-        for (int name = 0; name < shards.length; name++) {
-            if (shards[name] == home) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
-            else if (posts) create(request, Op.POST, name);
-        }
-        while (next < atHome.size()) atHome.get(next++).addTo(request, this);
-        for (int participant : participants.keySet()) {
-            request.op(Op.COMMIT);
-            request.ops.i64(number).u16(participant);
-        }
-    }
-
-    private void create(Request request, Op op, int name) {
-        request.op(op);
-        // L2: a blank that is posted is exported, like any reference that another shard will keep.
-        if (op != Op.ALLOCATE) request.ref(refs[name], op == Op.POST ? Use.VALUE : Use.TARGET);
-        Access.storeImage(request, image(name), this);
-    }
-
-    /** About how long a shard's request is. */
-    int requestBytes(int shard) {
-        List<Access> accesses = shard == home ? atHome : participants.getOrDefault(shard, List.of());
-        int bytes = 24 * accesses.size() + (int) minBytes(accesses);
-        for (int name = 0; name < shards.length; name++)
-            if (posts || shards[name] == shard) bytes += 9 + image(name).length;
-        return bytes;
+        BitSet all = new BitSet();
+        for (int shard : shards) all.set(shard);
+        for (int participant : participants.keySet()) all.set(participant);
+        all.clear(home);
+        return all.stream().toArray();
     }
 }

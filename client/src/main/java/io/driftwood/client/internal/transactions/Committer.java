@@ -8,16 +8,16 @@ import io.driftwood.client.internal.common.CallFailure.Kind;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.roots.BlankPools;
-import io.driftwood.client.internal.roots.ProgramRoots;
 import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.TransactionId;
@@ -39,13 +39,13 @@ public final class Committer {
     private static final int ROUNDS_OF_PATIENCE = 3;
 
     private static final long ABORT_NS = 5000 * MS;
+    private static final int LIKELY_HEAD_BYTES = 16;
     private static final CallFailure CLOSED = new CallFailure(Kind.CLOSED, "the transaction's scope has closed");
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
-    private final ProgramRoots roots;
     private final BlankPools pools;
     private final IntSupplier program;
     private long lastNumber;
@@ -62,7 +62,6 @@ public final class Committer {
             Dispatcher dispatcher,
             ShardSelector selector,
             ForwardingCache forwarding,
-            ProgramRoots roots,
             BlankPools pools,
             IntSupplier program) {
         this.program = program;
@@ -70,18 +69,19 @@ public final class Committer {
         this.dispatcher = dispatcher;
         this.selector = selector;
         this.forwarding = forwarding;
-        this.roots = roots;
         this.pools = pools;
     }
 
     /**
      * Gives the new objects, which go in the root set. It must hold every reference in the changes.
      *
+     * @param blanks by name: what {@link #takeBlanksEarly} has given, and otherwise NULL
      * @param order is shown each deciding write just before it is submitted, to keep it behind earlier sends (T2)
      * @param contender null until the transaction has lost a conflict
      */
     public void commit(
             ChangeSet changes,
+            long[] blanks,
             Consumer<Request> order,
             RootSet rootSet,
             @Nullable Contender contender,
@@ -91,7 +91,45 @@ public final class Committer {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
         else if (contender != null && !contender.hasTimeAfter(0)) caller.failed(contender.outOfTime());
-        else new Commit(changes, order, rootSet, contender, deadlineNs, trace, caller).start(true);
+        else new Commit(changes, blanks, order, rootSet, contender, deadlineNs, trace, caller).start(true);
+    }
+
+    /**
+     * T2: for a commit that must leave the moment that its turn among a channel's sends comes. It takes a blank of the home for each
+     * object that may go there, and then runs the task, perhaps more than once. It does so too if the home refuses, since the commit
+     * would then have lost its turn anyway.
+     */
+    public void takeBlanksEarly(
+            NewObjects created, long[] taken, int home, RootSet rootSet, long deadlineNs, Runnable then) {
+        new BlankOrder(pools, created, rootSet, new long[taken.length]) {
+            @Override
+            int shardOf(int name) {
+                Where place = created.place(name);
+                boolean goesElsewhere = place != null && place.kind() == Where.Kind.SHARD && place.value() != home;
+                return goesElsewhere ? ShardSelector.NONE : home;
+            }
+
+            @Override
+            void submit(Request request) {
+                dispatcher.submit(request, deadlineNs);
+            }
+
+            @Override
+            boolean waitsForRoomAt(int shard) {
+                return false;
+            }
+
+            @Override
+            void filled(boolean hasWaited) {
+                System.arraycopy(blanks, 0, taken, 0, taken.length);
+                then.run();
+            }
+
+            @Override
+            void failed(CallFailure failure) {
+                then.run();
+            }
+        }.takeBlanks();
     }
 
     private int patienceMs() {
@@ -105,16 +143,16 @@ public final class Committer {
         timedThrough = lastNumber;
     }
 
-    /** One try with one plan. It is the caller of the pools. */
-    private final class Commit implements Caller<long[]> {
+    /** One try with one plan. */
+    private final class Commit extends BlankOrder {
         private final ChangeSet changes;
         private final Consumer<Request> order;
-        private final RootSet rootSet;
         private final @Nullable Contender contender;
         private final long deadlineNs;
         private final @Nullable SpanRecorder trace;
         private final Caller<long[]> caller;
         private final CommitPlan plan;
+
         private final long number = ++lastNumber;
         private final int patienceGivenMs = patienceMs();
         private final long startNs = loop.now();
@@ -133,15 +171,16 @@ public final class Committer {
 
         Commit(
                 ChangeSet changes,
+                long[] blanks,
                 Consumer<Request> order,
                 RootSet rootSet,
                 @Nullable Contender contender,
                 long deadlineNs,
                 @Nullable SpanRecorder trace,
                 Caller<long[]> caller) {
+            super(pools, changes.created(), rootSet, blanks);
             this.changes = changes;
             this.order = order;
-            this.rootSet = rootSet;
             this.contender = contender;
             this.deadlineNs = deadlineNs;
             this.trace = trace;
@@ -151,9 +190,9 @@ public final class Committer {
 
         void start(boolean posting) {
             mayPost = posting;
-            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(home -> posting);
+            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost);
             if (wrong != null) failed(wrong);
-            else if (plan.unplaced == null) pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
+            else if (plan.unplaced == null) takeBlanks();
             else dispatcher.awaitPlace(plan.unplaced, deadlineNs, this::placed, this::failed);
         }
 
@@ -161,24 +200,41 @@ public final class Committer {
             planAgain(mayPost, "a place of the transaction was not found in time");
         }
 
-        /** The blanks have come. Every request is made before any is sent, so one that is too large changes nothing. */
         @Override
-        public boolean done(long @Nullable [] blanks) {
-            if (blanks != null) plan.useBlanks(blanks);
-            if (trace != null && loop.now() != startNs) trace.waitedForBlanks(startNs, loop.now());
-            int[] shards = plan.firstRound();
-            List<FirstRound> requests = new ArrayList<>(shards.length);
-            for (int shard : shards) requests.add(new FirstRound(shard));
-            unanswered = requests.size();
-            decision = new Decision();
+        int shardOf(int name) {
+            return plan.shardOf(name);
+        }
+
+        /** As the commit itself would. */
+        @Override
+        boolean waitsForRoomAt(int shard) {
+            return !abandoned && !plan.takesLocks() && !(maySeekRoom() && plan.hasRoomElsewhere(shard));
+        }
+
+        @Override
+        void filled(boolean hasWaited) {
+            if (hasWaited && trace != null) trace.waitedForBlanks(startNs, loop.now());
+            // R6: once the deciding write has left, it can no longer be refused.
+            if (loop.now() - deadlineNs >= 0) failed(TOO_LATE);
+            else if (!abandoned) send();
+        }
+
+        /** Every request is made before any is sent, so one that is too large changes nothing. */
+        private void send() {
+            CommitEncoder encoder = new CommitEncoder(changes.created(), blanks, forwarding);
+            decision = new Decision(encoder);
             int longest = decision.ops.length();
-            for (Request request : requests) longest = Math.max(longest, request.ops.length());
-            firstRound = requests;
-            if (requests.isEmpty() && changes.reads().isEmpty()) decision.beginsWork();
+            for (int shard : plan.firstRound()) {
+                if (firstRound.isEmpty()) firstRound = new ArrayList<>();
+                FirstRound request = new FirstRound(shard, encoder);
+                firstRound.add(request);
+                longest = Math.max(longest, request.ops.length());
+            }
+            unanswered = firstRound.size();
+            if (unanswered == 0 && changes.reads().isEmpty()) decision.beginsWork();
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
-            else if (requests.isEmpty()) decide();
-            else requests.forEach(this::submit);
-            return true;
+            else if (unanswered == 0) decide();
+            else firstRound.forEach(this::submit);
         }
 
         private void decide() {
@@ -194,13 +250,14 @@ public final class Committer {
         }
 
         /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
-        private void submit(Request request) {
+        @Override
+        void submit(Request request) {
             if (rootSet.isReleased()) failed(CLOSED);
             if (!abandoned) dispatcher.submit(request, deadlineNs);
         }
 
         @Override
-        public void failed(CallFailure failure) {
+        void failed(CallFailure failure) {
             if (failure.kind() == Kind.HEAP_FULL && maySeekRoom() && plan.hasRoomElsewhere())
                 planAgain(mayPost, failure.message());
             else if (abandon()) caller.failed(new CallFailure(failure.kind(), failure.message()));
@@ -209,17 +266,6 @@ public final class Committer {
         /** For half of its time, as a plain call does. An object may be too large for any shard. */
         private boolean maySeekRoom() {
             return loop.now() - firstNs < deadlineNs - loop.now();
-        }
-
-        /** Before the deciding write, a late answer can only be a vote. */
-        @Override
-        public void overdue(String why) {
-            failed(CallFailure.refused("a shard has not answered the transaction's first round in time"));
-        }
-
-        @Override
-        public boolean hasGivenUp() {
-            return abandoned;
         }
 
         /** False if it had been abandoned already. */
@@ -265,7 +311,8 @@ public final class Committer {
         }
 
         private Commit next() {
-            Commit next = new Commit(changes, order, rootSet, contender, deadlineNs, trace, caller);
+            Commit next =
+                    new Commit(changes, new long[blanks.length], order, rootSet, contender, deadlineNs, trace, caller);
             next.firstNs = firstNs;
             next.hasMetMove = hasMetMove;
             return next;
@@ -308,21 +355,29 @@ public final class Committer {
 
         private abstract class Part extends Request {
             final int shard;
+            private int headBytes;
 
-            Part(int shard) {
-                super(plan.requestBytes(shard));
+            Part(int shard, CommitEncoder encoder) {
+                super(LIKELY_HEAD_BYTES
+                        + plan.portionOf(shard).likelyBytes()
+                        + (plan.posts() ? encoder.bytesOfAllPuts() : encoder.bytesOfPutsOf(shard)));
                 this.shard = shard;
                 onlyAt(shard);
                 traceBy(trace);
             }
 
-            /** The references of the objects that its shard has allocated come first among the results. */
-            final void holdAllocated(Reader results) {
-                for (int name = 0; name < plan.refs.length; name++) {
-                    if (!plan.isAllocatedBy(shard, name)) continue;
-                    plan.refs[name] = results.i64();
-                    roots.hold(rootSet, plan.refs[name]);
-                }
+            /** Once the head has been written. */
+            final void writeChanges(CommitEncoder encoder) {
+                headBytes = ops.length();
+                encoder.writeGuardsAndEdits(plan.portionOf(shard), this);
+                if (plan.posts()) encoder.writeAllPuts(this);
+                else encoder.writePutsOf(shard, this);
+            }
+
+            /** That flag ends every head. */
+            @Override
+            protected void ignoreClaims() {
+                ops.array()[headBytes - 1] = 1;
             }
 
             /** X5: others may be waiting for the locks that it holds elsewhere. */
@@ -363,9 +418,13 @@ public final class Committer {
             private final long sentNs = loop.now();
             private boolean hasMetLocks;
 
-            FirstRound(int shard) {
-                super(shard);
-                plan.writeFirstRound(shard, this, number, patienceGivenMs, hasTurn());
+            /** X5. Nobody can reach the new objects before the commit, so they need no locks. */
+            FirstRound(int shard, CommitEncoder encoder) {
+                super(shard, encoder);
+                if (plan.isParticipant(shard))
+                    CommitWriter.prepare(beginWrite(), number, plan.home, patienceGivenMs, hasTurn());
+                else CommitWriter.commit(beginWrite(), false);
+                writeChanges(encoder);
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
@@ -377,7 +436,7 @@ public final class Committer {
 
             @Override
             protected void onReply(Reader in) {
-                holdAllocated(in);
+
                 if (plan.isParticipant(shard)) {
                     if (number > timedThrough && !hasMetLocks) noteRound(loop.now() - sentNs);
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
@@ -391,25 +450,29 @@ public final class Committer {
                 failed(failure);
             }
 
+            /** Before the deciding write, a late answer can only be a vote. */
             @Override
             protected void onOverdue(String why) {
-                overdue(why);
+                failed(CallFailure.refused("a shard has not answered the transaction's first round in time"));
             }
         }
 
         private final class Decision extends Part {
-            Decision() {
-                super(plan.home);
-                plan.writeCommit(this, number, hasTurn());
+            /** Guards alone, on one shard, have no head. They are then a read, and are not logged. */
+            Decision(CommitEncoder encoder) {
+                super(plan.home, encoder);
+                if (plan.takesLocks()) CommitWriter.decide(beginWrite(), number, plan.participants(), hasTurn());
+                else if (!changes.onlyReads()) CommitWriter.commit(beginWrite(), hasTurn());
+                writeChanges(encoder);
             }
 
             @Override
             protected void onReply(Reader in) {
-                holdAllocated(in);
+
                 // By the two rounds that it has just taken. Others would otherwise pay for an abort long ago.
                 long enoughMs = Math.max(MIN_PATIENCE_MS, ROUNDS_OF_PATIENCE * (loop.now() - startNs) / 2 / MS);
                 if (plan.takesLocks()) patienceMs = (int) Math.min(patienceMs, enoughMs);
-                caller.done(plan.refs);
+                caller.done(blanks);
             }
 
             /** X6: if it may have run, only the home shard can say what the participants are to do. */
@@ -430,8 +493,7 @@ public final class Committer {
         Abort(int shard, long number) {
             super(9);
             onlyAt(shard);
-            op(Op.ABORT);
-            ops.i64(number);
+            CommitWriter.abort(beginWrite(), number);
         }
 
         @Override

@@ -4,23 +4,23 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.Phase;
-import io.driftwood.wire.LockMode;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** X5: what a participant makes of a small write to a large object, with the default settings. */
-class BeforeImageCostTest {
+class LargeObjectWritesTest {
     private static final int WIDTH = 200_000;
     private static final int WRITES = 11;
     private static final int PAGES = 600;
@@ -53,14 +53,8 @@ class BeforeImageCostTest {
             request.reserve(1024 * Long.BYTES);
             pages[i] = rig.results(request).i64();
         }
+        Arrays.sort(pages);
         return pages;
-    }
-
-    private static Writer prepare(long number, long... objects) {
-        Writer request = new Writer().code(Op.PREPARE).i64(number).u16(Rig.OTHER_SHARD);
-        request.u16(250).i32(objects.length);
-        for (long object : objects) request.i64(object).bool(true);
-        return request;
     }
 
     private static Writer setLongs(Writer request, long value, long... objects) {
@@ -69,10 +63,7 @@ class BeforeImageCostTest {
     }
 
     private void commit(long number) {
-        Writer delivery = new Writer();
-        new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(delivery);
-        new TransactionId(1, number).write(delivery.code(DeliveryKind.COMMIT));
-        rig.fromOtherShard(MessageType.DELIVER, delivery);
+        rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(DeliveryKind.COMMIT, number));
         assertEquals(0, rig.leader.preparedTransactions());
     }
 
@@ -89,7 +80,7 @@ class BeforeImageCostTest {
         long wide = allocateWide();
         rig.barrierOn(1);
         for (int number = 1; number <= WRITES; number++) {
-            rig.results(setLongs(prepare(number, wide), number, wide));
+            rig.results(setLongs(CommitRequests.prepare(number), number, wide));
             commit(number);
         }
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
@@ -102,8 +93,8 @@ class BeforeImageCostTest {
         rig.barrierOn(1);
         rig.trace(1);
         for (int number = 1; number <= WRITES; number++) {
-            rig.results(setLongs(prepare(number, wide), number, wide));
-            rig.results(new Writer().code(Op.ABORT).i64(number));
+            rig.results(setLongs(CommitRequests.prepare(number), number, wide));
+            rig.results(CommitRequests.abort(number));
         }
         assertEquals(Phase.TRACING, rig.poll().phase());
     }
@@ -154,28 +145,32 @@ class BeforeImageCostTest {
         long wide = allocateWide();
         rig.barrierOn(1);
         for (int number = 1; number <= WRITES; number++) {
-            rig.results(wideImage(prepare(number, wide).code(Op.SET_IMAGE).i64(wide), number, WIDTH, 0));
+            rig.results(
+                    wideImage(CommitRequests.prepare(number).code(Op.SET_IMAGE).i64(wide), number, WIDTH, 0));
             if (commits) commit(number);
-            else rig.results(new Writer().code(Op.ABORT).i64(number));
+            else rig.results(CommitRequests.abort(number));
         }
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
     }
 
-    /** A plain exclusive lock is what older logs have, so it must be refused as it was. */
     @Test
-    void onlyALockToUnlinkPassesTheLimitAndByAThirtySecondAtMost() {
-        long[] pages = allocatePages();
-        long limit = PAGES * 8192L;
-        rig.setLimit(limit);
-        assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(prepare(1, pages[0]))));
-        int locked = 0;
-        while (Outcome.read(rig.write(prepareToUnlink(2 + locked, pages[locked]))) == Outcome.OK) locked++;
-        assertTrue(locked > 0 && locked * 8192L <= limit / 32, locked + " pages");
+    void aPreparedImagePinsLittleOfWhatItsObjectHasAlready() {
+        long wide = allocateWide();
+        rig.results(wideImage(CommitRequests.prepare(1).code(Op.SET_IMAGE).i64(wide), 99, WIDTH + 99, 0));
+        List<Long> pins = LongStream.of(rig.leader.pins()).boxed().toList();
+        for (int field = WIDTH; field < WIDTH + 99; field++)
+            assertTrue(pins.contains(Refs.of(Rig.OTHER_SHARD, field, 1)));
+        assertTrue(pins.size() < 200, pins.size() + " pins");
     }
 
-    private static Writer prepareToUnlink(long number, long object) {
-        Writer request = new Writer().code(Op.PREPARE).i64(number).u16(Rig.OTHER_SHARD);
-        return request.u16(250).i32(1).i64(object).code(LockMode.TO_UNLINK);
+    @Test
+    void aFullShardPreparesWhateverDoesNotGrow() {
+        long[] pages = allocatePages();
+        long bytes = rig.leader.sizeBytes();
+        rig.setLimit(PAGES * 8192L);
+        for (int page = 0; page < PAGES; page++)
+            rig.results(setLongs(CommitRequests.prepare(1 + page), 1, pages[page]));
+        assertEquals(bytes, rig.leader.sizeBytes());
     }
 
     @Test
@@ -186,6 +181,6 @@ class BeforeImageCostTest {
     @Test
     void aParticipantSetsALongInManyPages() {
         long[] pages = allocatePages();
-        assertEquals(Outcome.OK, Outcome.read(rig.write(setLongs(prepare(1, pages), 1, pages))));
+        assertEquals(Outcome.OK, Outcome.read(rig.write(setLongs(CommitRequests.prepare(1), 1, pages))));
     }
 }

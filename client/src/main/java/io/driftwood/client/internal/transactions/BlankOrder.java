@@ -1,0 +1,115 @@
+package io.driftwood.client.internal.transactions;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.roots.BlankPools;
+import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** X1: gets a blank for each of a transaction's new objects, from the pools if it can, and otherwise by leases of its own. */
+abstract class BlankOrder {
+    static final CallFailure TOO_LATE = CallFailure.refused("a shard gave no blanks in time");
+    private static final int MAX_LEASED = Limit.RESERVED_OBJECTS.max();
+
+    private final BlankPools pools;
+    private final NewObjects created;
+    final RootSet rootSet;
+
+    /** By the name of a new object. The root set holds them. */
+    final long[] blanks;
+
+    private int leasesAwaited;
+
+    /** @param blanks those that have been taken already and never sent, and NULL for the rest */
+    BlankOrder(BlankPools pools, NewObjects created, RootSet rootSet, long[] blanks) {
+        this.pools = pools;
+        this.created = created;
+        this.rootSet = rootSet;
+        this.blanks = blanks;
+    }
+
+    /** Where an object's blank is to come from, or NONE if it is to have none. */
+    abstract int shardOf(int name);
+
+    abstract void submit(Request request);
+
+    abstract boolean waitsForRoomAt(int shard);
+
+    abstract void filled(boolean hasWaited);
+
+    /** It may be called once for each lease. A blank that nobody holds is garbage, so a lease that may have run is no effect. */
+    abstract void failed(CallFailure failure);
+
+    final void takeBlanks() {
+        boolean hasAll = true;
+        for (int name = 0; name < blanks.length; name++) {
+            int shard = shardOf(name);
+            if (Refs.shard(blanks[name]) == shard) continue;
+            giveBack(name);
+            blanks[name] = pools.take(shard, created.sizeClass(name), rootSet);
+            hasAll &= blanks[name] != Refs.NULL;
+        }
+        if (hasAll) filled(false);
+        else leaseTheRest();
+    }
+
+    /** Only for a blank that no request can have filled or posted. */
+    final void giveBack(int name) {
+        if (blanks[name] != Refs.NULL && !rootSet.isReleased()) pools.giveBack(blanks[name], created.sizeClass(name));
+        blanks[name] = Refs.NULL;
+    }
+
+    private void leaseTheRest() {
+        Map<Integer, List<Integer>> byPool = new TreeMap<>();
+        for (int name = 0; name < blanks.length; name++) {
+            if (blanks[name] != Refs.NULL || shardOf(name) == ShardSelector.NONE) continue;
+            int pool = shardOf(name) * SizeClasses.COUNT + created.sizeClass(name);
+            byPool.computeIfAbsent(pool, none -> new ArrayList<>()).add(name);
+        }
+        List<Request> leases = new ArrayList<>();
+        for (List<Integer> names : byPool.values()) {
+            for (int from = 0; from < names.size(); from += MAX_LEASED)
+                leases.add(new OwnLease(names.subList(from, Math.min(names.size(), from + MAX_LEASED))));
+        }
+        leasesAwaited = leases.size();
+        leases.forEach(this::submit);
+    }
+
+    /** For new objects of one shard and size class, whose pool was empty. */
+    private final class OwnLease extends BlankPools.BlankLease {
+        private final List<Integer> names;
+
+        OwnLease(List<Integer> names) {
+            pools.super(shardOf(names.get(0)), created.sizeClass(names.get(0)), names.size(), names.size());
+            this.names = names;
+        }
+
+        @Override
+        protected void granted() {
+            for (int name : names) blanks[name] = take(rootSet);
+            if (--leasesAwaited == 0) filled(true);
+        }
+
+        @Override
+        protected boolean hasRoomElsewhere(int shard) {
+            return !waitsForRoomAt(shard);
+        }
+
+        @Override
+        protected void onFailure(CallFailure failure) {
+            failed(failure);
+        }
+
+        @Override
+        protected void onOverdue(String why) {
+            failed(TOO_LATE);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.driftwood.client.internal.transactions;
+
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.SizeClasses;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The objects that one attempt is making, by their {@link io.driftwood.wire.Refs#name names}, which count from 0. */
+public final class NewObjects {
+    public static final NewObjects NONE = new NewObjects(0);
+
+    private @Nullable Where[] places;
+
+    /** Null until the object has been defined. An image may hold names. */
+    private byte[] @Nullable [] images;
+
+    private int count;
+
+    public NewObjects(int capacity) {
+        places = new Where[capacity];
+        images = new byte[capacity][];
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** @param place null for the shard of what the transaction changes. A neighbour may be the name of an earlier new object */
+    public void declare(@Nullable Where place) {
+        if (count == places.length) {
+            places = Arrays.copyOf(places, 2 * count);
+            images = Arrays.copyOf(images, 2 * count);
+        }
+        places[count] = place;
+        images[count++] = null;
+    }
+
+    public void forgetFrom(int name) {
+        count = name;
+    }
+
+    public boolean isDefined(int name) {
+        return name < count && images[name] != null;
+    }
+
+    public boolean areAllDefined() {
+        for (int name = 0; name < count; name++) if (images[name] == null) return false;
+        return true;
+    }
+
+    public byte[] image(int name) {
+        return Objects.requireNonNull(images[name]);
+    }
+
+    public void setImage(int name, byte[] image) {
+        images[name] = image;
+    }
+
+    int sizeClass(int name) {
+        return SizeClasses.of(image(name).length);
+    }
+
+    @Nullable
+    Where place(int name) {
+        return places[name];
+    }
+
+    /** It shares the images, but not any later choice of them. */
+    public NewObjects copy() {
+        NewObjects copy = new NewObjects(count);
+        System.arraycopy(places, 0, copy.places, 0, count);
+        System.arraycopy(images, 0, copy.images, 0, count);
+        copy.count = count;
+        return copy;
+    }
+}

@@ -1,0 +1,185 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.SizeClasses;
+import io.driftwood.wire.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Runs the requests that are not batches: see {@link RequestKind}. A COMMIT, a PREPARE and a DECIDE each make two passes. The first
+ * only reads, and the second can't fail, so nothing is ever undone.
+ */
+final class Commits {
+    /** A send's cell begins as an unsized blank. */
+    private static final int CELL_BYTES = Heap.leaseBytes(SizeClasses.UNSIZED);
+
+    private final Heap heap;
+    private final Mutator mutator;
+    private final LockTable locks;
+    private final ClaimTable claims;
+    private final Peers peers;
+    private final TransactionHome home;
+    private final TransactionParticipant participant;
+    private final BlankLeases leases;
+    private final Guards guards;
+    private final Edits edits;
+    private final Puts puts;
+    private final EffectWriter writer;
+
+    Commits(ShardParts parts, Outbox outbox, TransactionHome home, TransactionParticipant participant) {
+        this.heap = parts.heap();
+        this.mutator = parts.mutator();
+        this.locks = parts.locks();
+        this.claims = parts.claims();
+        this.peers = parts.peers();
+        this.home = home;
+        this.participant = participant;
+        this.leases = new BlankLeases(parts);
+        this.guards = new Guards(parts, Reader::i64);
+        this.edits = new Edits(parts);
+        this.puts = new Puts(parts, outbox);
+        this.writer = new EffectWriter(parts);
+    }
+
+    /** Takes a request after its kind. It returns false for a conflict, and throws any other refusal. */
+    boolean run(RequestKind kind, Reader in, int program, Results results) {
+        try {
+            return switch (kind) {
+                case COMMIT -> commit(in, program);
+                case PREPARE -> prepare(new TransactionId(program, in.i64()), in);
+                case DECIDE -> decide(new TransactionId(program, in.i64()), in);
+                case ABORT -> abort(new TransactionId(program, in.i64()), in);
+                case LEASE_REFS -> leaseRefs(in, results);
+            };
+        } finally {
+            edits.clear();
+            puts.clear();
+        }
+    }
+
+    private boolean commit(Reader in, int program) {
+        if (!checkAtHome(in, program)) return false;
+        applyAtHome(in.array());
+        return true;
+    }
+
+    /** X6: if the request succeeds, its entry is the commit point. */
+    private boolean decide(TransactionId id, Reader in) {
+        int[] participants = readParticipants(in);
+        if (!checkAtHome(in, id.program())) return false;
+        home.checkCommit(id, participants);
+        applyAtHome(in.array());
+        home.commit(id, participants);
+        return true;
+    }
+
+    private int[] readParticipants(Reader in) {
+        int count = in.u16();
+        int at = in.skip(Short.BYTES * count);
+        int[] participants = new int[count];
+        for (int i = 0; i < count; i++) {
+            participants[i] = peers.checkOther(Bytes.u16(in.array(), at + Short.BYTES * i));
+            if (i > 0 && participants[i] <= participants[i - 1])
+                throw new RequestFailure("a commit's participants must be in ascending order");
+        }
+        return participants;
+    }
+
+    private boolean checkAtHome(Reader in, int program) {
+        boolean ignoresClaims = in.bool();
+        while (isGuardNext(in)) if (!guards.holds(Op.read(in), in, program)) return false;
+        if (!edits.check(in, program, ignoresClaims, null)) return false;
+        checkPutsAndRoom(in, true);
+        return true;
+    }
+
+    private static boolean isGuardNext(Reader in) {
+        return in.hasMore() && Guards.isGuard(Op.peek(in));
+    }
+
+    private void checkPutsAndRoom(Reader in, boolean mayPost) {
+        puts.check(in, mayPost);
+        if (edits.sends() > 0) {
+            Effects effects = edits.effects;
+            for (int i = 0; i < effects.count(); i++)
+                if (effects.kind(i) == Effects.Kind.SEND) puts.checkMessage(effects.value(i));
+            if (!heap.hasFreeSlots(edits.sends())) throw mutator.full();
+        }
+        // Each part might fit by itself, and all together not.
+        mutator.checkRoomFor(edits.growthBytes() + puts.growthBytes() + (long) CELL_BYTES * edits.sends());
+    }
+
+    private void applyAtHome(byte[] request) {
+        puts.apply(request);
+        if (edits.sends() > 0) writer.makeCells(edits.effects);
+        writer.apply(edits.effects);
+        edits.applyRoots();
+    }
+
+    /** X5. Nobody can reach the new objects before the commit, so they are made now, and an abort leaves them as garbage. */
+    private boolean prepare(TransactionId id, Reader in) {
+        int homeShard = peers.checkOther(in.u16());
+        int patienceMs = in.u16();
+        boolean ignoresClaims = in.bool();
+        SortedMap<Long, Lock.Shared> read = new TreeMap<>();
+        while (isGuardNext(in)) {
+            if (!guards.holds(Op.read(in), in, id.program())) return false;
+            Lock.Shared lock = guards.latestLock();
+            if (lock != null) read.merge(lock.object(), lock, Lock.Shared::and);
+        }
+        for (long object : read.keySet()) checkSharable(object, ignoresClaims);
+        List<Lock> wanted = new ArrayList<>();
+        if (!edits.check(in, id.program(), ignoresClaims, wanted)) return false;
+        checkPutsAndRoom(in, false);
+        for (Lock lock : wanted) if (lock instanceof Lock.Exclusive) read.remove(lock.object());
+        wanted.addAll(read.values());
+        var prepared =
+                new LockTable.Prepared(id, homeShard, patienceMs, wanted, edits.effects.copy(), edits.growthBytes());
+        locks.checkRoomFor(prepared);
+
+        puts.apply(in.array());
+        writer.makeCells(prepared.effects);
+        locks.add(prepared);
+        return true;
+    }
+
+    private void checkSharable(long object, boolean ignoresClaims) {
+        if (heap.isLocal(object)) {
+            if (heap.type(Refs.slot(object)) > ObjectLayout.MAX_USER_TYPE)
+                throw new RequestFailure("a channel takes part in a transaction only by sending and acknowledging");
+            // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
+            if (heap.isFrozen(Refs.slot(object))) throw new RequestFailure(Outcome.FROZEN);
+        }
+        if (!ignoresClaims) claims.checkNoWriterWaits(object);
+    }
+
+    private boolean abort(TransactionId id, Reader in) {
+        checkEnd(in);
+        participant.decide(id, false);
+        return true;
+    }
+
+    private boolean leaseRefs(Reader in, Results results) {
+        int sizeClass = in.u8();
+        int least = in.u16();
+        int most = in.u16();
+        checkEnd(in);
+        leases.grant(sizeClass, least, most, results);
+        return true;
+    }
+
+    private static void checkEnd(Reader in) {
+        if (in.hasMore()) throw new MalformedException("it goes on past its end");
+    }
+}

@@ -1,0 +1,302 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.shard.Effects.Kind;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first pass over a commit's edits. It changes nothing in the shard. It refuses what can't be done, and turns the rest into
+ * {@link Effects}, with the room that they need and, for a prepare, their locks.
+ *
+ * <p>A program may lie, so each edit is judged together with the earlier ones of its request. Targets ascend, and so only one object's
+ * need be remembered. An edit that leaves an object's shape alone is an effect on one field. Once any does not, all of that
+ * object's edits are made to a {@link StagedImage}, which becomes one effect.
+ */
+final class Edits {
+    private final Heap heap;
+    private final Mutator mutator;
+    private final LockTable locks;
+    private final ClaimTable claims;
+    private final NamedRoots roots;
+    private final ChannelQueues channels;
+    private final TableSearch tables;
+    private final StagedImage staged;
+
+    // Of the request.
+    final Effects effects = new Effects();
+    private final TreeMap<String, Long> newRoots = new TreeMap<>();
+    private final TreeSet<Long> acknowledged = new TreeSet<>();
+    private boolean ignoresClaims;
+    private @Nullable List<Lock> wantedLocks;
+    private long growthBytes;
+    private int sends;
+
+    // Of the object whose edits are being read.
+    private long object;
+    private int slot;
+    private int firstEffect;
+    private int firstLock;
+    private int sendsBefore;
+    private int highestLongEdited;
+    private boolean isExclusive;
+
+    Edits(ShardParts parts) {
+        this.heap = parts.heap();
+        this.mutator = parts.mutator();
+        this.locks = parts.locks();
+        this.claims = parts.claims();
+        this.roots = parts.roots();
+        this.channels = parts.channels();
+        this.tables = new TableSearch(heap);
+        this.staged = new StagedImage(mutator);
+    }
+
+    /**
+     * Reads up to the first put, and returns false if it meets a conflict.
+     *
+     * @param wantedLocks where a prepare's locks are added. Null at the home, which takes none
+     */
+    boolean check(Reader in, int program, boolean ignoresClaims, @Nullable List<Lock> wantedLocks) {
+        this.ignoresClaims = ignoresClaims;
+        this.wantedLocks = wantedLocks;
+        while (in.hasMore()) {
+            Op op = Op.read(in);
+            if (op == Op.PUTS) break;
+            if (!checkEdit(op, in, program)) return false;
+        }
+        endObject();
+        if (!newRoots.isEmpty()) checkRoots();
+        return true;
+    }
+
+    /** How much the effects will add to the heap, all together. A send's cell is not among them. */
+    long growthBytes() {
+        return Math.max(0, growthBytes);
+    }
+
+    int sends() {
+        return sends;
+    }
+
+    /** Named roots change only at the home, so they are no {@link Effects}. */
+    void applyRoots() {
+        if (!newRoots.isEmpty()) newRoots.forEach(roots::set);
+    }
+
+    /** A node has many shards, so none keeps the buffers of its largest request. */
+    void clear() {
+        effects.clear();
+        staged.clear();
+        newRoots.clear();
+        acknowledged.clear();
+        wantedLocks = null;
+        growthBytes = 0;
+        sends = 0;
+        object = Refs.NULL;
+        isExclusive = false;
+    }
+
+    private boolean checkEdit(Op op, Reader in, int program) {
+        switch (op) {
+            case SET_REF -> {
+                long header = editable(in);
+                change(Kind.SET_REF, Shapes.refField(object, header, in), mutator.storable(in.i64()));
+            }
+            case SET_LONG -> setLong(editable(in), in);
+            case ADD_WITHIN -> add(in);
+            case SET_BYTES -> setBytes(editable(in), in);
+            case GROW -> grow(editable(in), in);
+            case SET_IMAGE -> setImage(editable(in), in);
+            case SET_ENTRY -> {
+                return setEntry(editable(in), in);
+            }
+            case SEND -> send(in);
+            case ACKNOWLEDGE -> acknowledge(in, program);
+            case SET_ROOT -> setRoot(in);
+            default -> throw new RequestFailure(op + " is not an edit, and guards must come first");
+        }
+        return true;
+    }
+
+    private void readTarget(Reader in) {
+        long target = in.i64();
+        if (target == object) return;
+        if (object != Refs.NULL && target < object)
+            throw new RequestFailure("a commit's edits must be in ascending order of target");
+        endObject();
+        object = target;
+        firstEffect = effects.count();
+        firstLock = wantedLocks == null ? 0 : wantedLocks.size();
+        sendsBefore = sends;
+        highestLongEdited = -1;
+        isExclusive = false;
+    }
+
+    private void endObject() {
+        if (object == Refs.NULL) return;
+        if (!staged.isEmpty()) {
+            // X10. An image that waited for its decision would undo the adds that were decided meanwhile.
+            if (wantedLocks != null) locks.checkNoAdds(object, LockTable.ALL_LONGS);
+            growthBytes += heap.growth(slot, staged.image().length());
+            effects.addImage(object, staged.image());
+            staged.clear();
+        }
+        if (wantedLocks != null && isExclusive) {
+            wantedLocks.subList(firstLock, wantedLocks.size()).clear();
+            wantedLocks.add(new Lock.Exclusive(object));
+        }
+    }
+
+    /** Reads the target of an edit that needs the object to itself, and returns the header that the earlier edits leave it. */
+    private long editable(Reader in) {
+        readTarget(in);
+        takeExclusively();
+        return header();
+    }
+
+    private void takeExclusively() {
+        if (!isExclusive) slot = mutator.editable(object, ignoresClaims);
+        isExclusive = true;
+    }
+
+    private long header() {
+        return staged.isEmpty() ? heap.header(slot) : staged.header();
+    }
+
+    private void change(Kind kind, int field, long value) {
+        if (staged.isEmpty()) effects.add(kind, object, field, value);
+        else staged.change(kind, field, value);
+    }
+
+    /** Returns the object's image as its edits so far leave it. */
+    private byte[] stage() {
+        if (staged.isEmpty()) {
+            heap.copyImage(slot, staged.image());
+            for (int i = firstEffect; i < effects.count(); i++)
+                staged.change(effects.kind(i), effects.field(i), effects.value(i));
+            effects.truncate(firstEffect);
+        }
+        return staged.image().array();
+    }
+
+    private void setLong(long header, Reader in) {
+        int field = Shapes.longField(object, header, in);
+        locks.checkNoAdds(object, field);
+        highestLongEdited = Math.max(highestLongEdited, field);
+        change(Kind.SET_LONG, field, in.i64());
+    }
+
+    private void add(Reader in) {
+        readTarget(in);
+        slot = mutator.addable(object, ignoresClaims);
+        int field = Shapes.longField(object, header(), in);
+        // An earlier edit may have changed the field, so the bounds are judged on a copy.
+        if (field <= highestLongEdited && staged.isEmpty()) {
+            takeExclusively();
+            mutator.charge(heap.imageBytes(slot));
+            stage();
+        }
+        highestLongEdited = Math.max(highestLongEdited, field);
+        BoundedAdd add = BoundedAdd.read(in);
+        locks.checkAdd(object, field, staged.isEmpty() ? heap.getLong(slot, field) : staged.getLong(field), add);
+        change(Kind.ADD, field, add.delta());
+        if (wantedLocks != null) wantedLocks.add(new Lock.Add(object, field, add));
+    }
+
+    private void setBytes(long header, Reader in) {
+        int blob = Shapes.blobField(object, header, in);
+        int length = in.i32();
+        int at = in.skip(length);
+        ObjectLayout.writeWithBlob(stage(), blob, in.array(), at, length, staged.beginRewrite());
+        staged.endRewrite();
+    }
+
+    private void grow(long header, Reader in) {
+        long grown = Shapes.grown(header, in);
+        if (grown == header) return;
+        ObjectLayout.writeGrown(stage(), grown, staged.beginRewrite());
+        staged.endRewrite();
+    }
+
+    private void setImage(long header, Reader in) {
+        locks.checkNoAdds(object, LockTable.ALL_LONGS);
+        int at = in.position();
+        int size = Shapes.skipReplacement(header, in);
+        mutator.checkStorable(in.array(), at);
+        // The barrier will look at all of the old image, which may be far the larger.
+        if (staged.isEmpty()) mutator.charge(Math.max(0, heap.imageBytes(slot) - size));
+        effects.truncate(firstEffect);
+        staged.beginRewrite().raw(in.array(), at, size);
+        staged.endRewrite();
+    }
+
+    private boolean setEntry(long header, Reader in) {
+        Shapes.checkTable(object, header);
+        int length = in.i32();
+        int at = in.skip(length);
+        int entry = staged.isEmpty()
+                ? tables.find(slot, in.array(), at, length)
+                : TableLayout.search(stage(), in.array(), at, length);
+        if (entry == TableLayout.NOT_COVERED) return false;
+        int capacity = in.u8();
+        long value = mutator.storable(in.i64());
+        if (value != Refs.NULL && ObjectLayout.refs(header) >= capacity) return false;
+        if (value != Refs.NULL && entry >= 0) {
+            change(Kind.SET_REF, entry, value);
+        } else if (value != Refs.NULL) {
+            TableLayout.writeWith(stage(), ~entry, in.array(), at, length, value, staged.beginRewrite());
+            staged.endRewrite();
+        } else if (entry >= 0) {
+            TableLayout.writeWithout(stage(), entry, staged.beginRewrite());
+            staged.endRewrite();
+        }
+        return true;
+    }
+
+    private void send(Reader in) {
+        readTarget(in);
+        // X9: a plain send that keeps finding the tail locked claims it, so that the locks run out.
+        if (wantedLocks != null && !ignoresClaims) claims.checkNoWriterWaits(object);
+        channels.checkSend(object, sends - sendsBefore);
+        if (wantedLocks != null && sends == sendsBefore) wantedLocks.add(new Lock.Exclusive(object));
+        effects.add(Kind.SEND, object, 0, in.i64());
+        sends++;
+    }
+
+    private void acknowledge(Reader in, int program) {
+        readTarget(in);
+        long cell = in.i64();
+        channels.checkAcknowledgement(object, cell, in.i32(), program);
+        if (!acknowledged.add(cell)) throw new RequestFailure(Outcome.LEASE_ENDED);
+        if (wantedLocks != null) wantedLocks.add(new Lock.Exclusive(cell));
+        effects.add(Kind.ACKNOWLEDGE, object, 0, cell);
+    }
+
+    private void setRoot(Reader in) {
+        if (wantedLocks != null) throw new RequestFailure("a change of a named root cannot be prepared");
+        String name = NamedRoots.readName(in);
+        roots.checkKeptHere();
+        newRoots.put(name, mutator.storable(in.i64()));
+    }
+
+    private void checkRoots() {
+        newRoots.entrySet().removeIf(root -> root.getValue() == roots.get(root.getKey()));
+        int more = 0;
+        for (Map.Entry<String, Long> root : newRoots.entrySet()) {
+            roots.checkChangeable(root.getKey(), ignoresClaims);
+            if (root.getValue() == Refs.NULL) more--;
+            else if (roots.get(root.getKey()) == Refs.NULL) more++;
+        }
+        roots.checkRoomFor(more);
+    }
+}

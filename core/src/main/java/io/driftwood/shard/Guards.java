@@ -1,0 +1,114 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the guards of a commit, and the same operations in a batch. */
+final class Guards {
+    private final Heap heap;
+    private final Mutator mutator;
+    private final LockTable locks;
+    private final NamedRoots roots;
+    private final ChannelQueues channels;
+    private final TableSearch tables;
+    private final ToLongFunction<Reader> references;
+
+    // What the latest guard read.
+    private long object;
+    private int longField;
+
+    /** @param references reads a reference. In a batch that may be a name */
+    Guards(ShardParts parts, ToLongFunction<Reader> references) {
+        this.heap = parts.heap();
+        this.mutator = parts.mutator();
+        this.locks = parts.locks();
+        this.roots = parts.roots();
+        this.channels = parts.channels();
+        this.tables = new TableSearch(heap);
+        this.references = references;
+    }
+
+    static boolean isGuard(Op op) {
+        return switch (op) {
+            case EXPECT_REF,
+                    EXPECT_LONG,
+                    EXPECT_BYTES,
+                    EXPECT_IMAGE,
+                    EXPECT_TYPE,
+                    EXPECT_ENTRY,
+                    EXPECT_ROOT,
+                    EXPECT_LEASE -> true;
+            default -> false;
+        };
+    }
+
+    /** Reads the guard's operands. False is a conflict, which is too common to be thrown: unwinding takes microseconds. */
+    boolean holds(Op op, Reader in, int program) {
+        longField = LockTable.NO_LONG;
+        if (op == Op.EXPECT_ROOT) {
+            String name = NamedRoots.readName(in);
+            object = NamedRoots.key(name);
+            return roots.get(name) == in.i64();
+        }
+        if (op == Op.EXPECT_LEASE) {
+            // X8: it needs no lock, since a lease that has ended never holds again.
+            object = Refs.NULL;
+            channels.expectLease(references.applyAsLong(in), in.i64(), in.i32(), program);
+            return true;
+        }
+        object = references.applyAsLong(in);
+        int slot = mutator.readable(object);
+        long header = heap.header(slot);
+        return switch (op) {
+            case EXPECT_REF -> heap.getRef(slot, Shapes.refField(object, header, in)) == references.applyAsLong(in);
+            case EXPECT_LONG -> heap.getLong(slot, readsLong(Shapes.longField(object, header, in))) == in.i64();
+            case EXPECT_BYTES -> hasBlob(slot, Shapes.blobField(object, header, in), in);
+            case EXPECT_IMAGE -> hasImage(slot, header, in);
+            case EXPECT_TYPE -> hasType(ObjectLayout.type(header), in.u16());
+            case EXPECT_ENTRY -> hasEntry(slot, in);
+            default -> throw new AssertionError(op);
+        };
+    }
+
+    /** X5: the lock that keeps the latest guard true, or null if it needs none. */
+    Lock.@Nullable Shared latestLock() {
+        return object == Refs.NULL ? null : new Lock.Shared(object, longField);
+    }
+
+    private int readsLong(int field) {
+        locks.checkNoAdds(object, field);
+        longField = field;
+        return field;
+    }
+
+    private boolean hasBlob(int slot, int blob, Reader in) {
+        int length = in.i32();
+        return tables.compare(in.array(), in.skip(length), length, slot, blob) == 0;
+    }
+
+    private boolean hasImage(int slot, long header, Reader in) {
+        readsLong(LockTable.ALL_LONGS);
+        int at = in.position();
+        int size = ObjectLayout.skip(in);
+        return ObjectLayout.type(header) != ObjectLayout.CHANNEL && heap.hasImage(slot, in.array(), at, size);
+    }
+
+    private boolean hasType(int type, int expected) {
+        if (type == expected) return true;
+        throw new RequestFailure(
+                Outcome.WRONG_TYPE,
+                "expected type " + expected + ", but " + Refs.format(object) + " is of type " + type);
+    }
+
+    private boolean hasEntry(int slot, Reader in) {
+        int entry = tables.find(slot, in);
+        return entry != TableLayout.NOT_COVERED && tables.value(slot, entry) == references.applyAsLong(in);
+    }
+}

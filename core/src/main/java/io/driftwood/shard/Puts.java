@@ -1,0 +1,122 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** A commit's new objects, in both passes. Their images stay in the request until they are copied to a cell or to the outbox. */
+final class Puts {
+    private static final int MAX_PUTS = Limit.NEW_OBJECTS.max();
+    private static final int FEW = 16;
+    private static final int MAX_IDLE_PUTS = 1024;
+
+    private final Heap heap;
+    private final Mutator mutator;
+    private final Peers peers;
+    private final Outbox outbox;
+
+    /** Where each put begins in the request, and after those where the last one ends. */
+    private int[] starts = new int[FEW + 1];
+
+    /** The blanks of this shard, in ascending order. */
+    private long[] local = new long[FEW];
+
+    private final BitSet messages = new BitSet();
+    private int count;
+    private int localCount;
+    private long growthBytes;
+
+    Puts(ShardParts parts, Outbox outbox) {
+        this.heap = parts.heap();
+        this.mutator = parts.mutator();
+        this.peers = parts.peers();
+        this.outbox = outbox;
+    }
+
+    /** Reads the rest of the request, and changes nothing. */
+    void check(Reader in, boolean mayPost) {
+        int postedBytes = 0;
+        while (in.hasMore()) {
+            if (count == local.length) makeRoom();
+            starts[count++] = in.position();
+            long blank = in.i64();
+            int at = in.position();
+            int size = Shapes.skipUserImage(in);
+            if (heap.isLocal(blank)) {
+                checkLocal(blank, size);
+            } else {
+                if (!mayPost) throw new RequestFailure("a prepare cannot make another shard's objects");
+                checkPost(Refs.shard(blank), size, postedBytes);
+                postedBytes += Outbox.OBJECT_HEAD_BYTES + size;
+            }
+            mutator.checkStorable(in.array(), at);
+        }
+        starts[count] = in.position();
+    }
+
+    private void makeRoom() {
+        if (count == MAX_PUTS) throw new RequestFailure(Limit.NEW_OBJECTS.exceededBy(count + 1L));
+        starts = Arrays.copyOf(starts, 2 * count + 1);
+        local = Arrays.copyOf(local, 2 * count);
+    }
+
+    private void checkLocal(long blank, int size) {
+        // Two puts of one blank would each find it blank, since neither is made until both have been checked.
+        if (localCount > 0 && blank <= local[localCount - 1])
+            throw new RequestFailure("a commit's puts must be in ascending order of reference");
+        local[localCount++] = blank;
+        int room = heap.blankRoom(blank);
+        if (size <= room) return;
+        int slot = mutator.existing(blank);
+        if (room < 0) throw Mutator.filledAlready(blank);
+        growthBytes += Math.max(0, heap.growth(slot, size));
+    }
+
+    private void checkPost(int destination, int size, int earlierBytes) {
+        peers.checkOther(destination);
+        // X2: a delivery cannot be refused, and no blank has claimed more room than this.
+        if (size > ObjectLayout.BLANK_BYTES)
+            throw new RequestFailure("an image of " + size + " bytes is too large to post");
+        if (!outbox.hasRoomForObject(destination, earlierBytes)) throw new RequestFailure(Outcome.OUTBOX_FULL);
+    }
+
+    /** How much more than their blanks' room they need. */
+    long growthBytes() {
+        return growthBytes;
+    }
+
+    /** T2: a message is new, so that nothing has it locked or is moving it, and it is in one cell only. */
+    void checkMessage(long ref) {
+        int put = Arrays.binarySearch(local, 0, localCount, ref);
+        if (put < 0 || messages.get(put))
+            throw new RequestFailure("a message must be a put of its request, on this shard, and be sent once");
+        messages.set(put);
+    }
+
+    /** X1. To fill a blank is no allocation: it got its colour when it was leased, and may have been exported since. */
+    void apply(byte[] request) {
+        for (int i = 0; i < count; i++) {
+            long blank = Bytes.i64(request, starts[i]);
+            int at = starts[i] + Long.BYTES;
+            if (heap.isLocal(blank)) heap.fill(Refs.slot(blank), request, at, starts[i + 1] - at);
+            else outbox.addObject(blank, request, at, starts[i + 1] - at);
+        }
+    }
+
+    void clear() {
+        if (local.length > MAX_IDLE_PUTS) {
+            starts = new int[FEW + 1];
+            local = new long[FEW];
+        }
+        messages.clear();
+        count = 0;
+        localCount = 0;
+        growthBytes = 0;
+    }
+}

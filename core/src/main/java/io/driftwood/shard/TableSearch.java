@@ -1,0 +1,70 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** Looks up keys in the {@link TableLayout tables} of a heap. */
+final class TableSearch {
+    private static final int MAX_IDLE_BYTES = 4096;
+    private static final byte[] NO_KEY = {};
+
+    private final Heap heap;
+    private final IntUnaryOperator compareToBlob = this::compareToBlob;
+    private final Writer stored = new Writer();
+
+    // Of the search that is running.
+    private int table;
+    private byte[] request = NO_KEY;
+    private int keyAt;
+    private int keyLength;
+
+    TableSearch(Heap heap) {
+        this.heap = heap;
+    }
+
+    /** As {@link TableLayout#search}, for the key that comes next in a request. */
+    int find(int slot, Reader in) {
+        Shapes.checkTable(heap.refAt(slot), heap.header(slot));
+        int length = in.i32();
+        return find(slot, in.array(), in.skip(length), length);
+    }
+
+    /** The object must be a table. */
+    int find(int slot, byte[] key, int at, int length) {
+        table = slot;
+        request = key;
+        keyAt = at;
+        keyLength = length;
+        int entry = TableLayout.search(entries(slot), compareToBlob);
+        request = NO_KEY;
+        return entry;
+    }
+
+    int entries(int slot) {
+        return ObjectLayout.refs(heap.header(slot));
+    }
+
+    /** Null for a key that was not found. */
+    long value(int slot, int entry) {
+        return entry < 0 ? Refs.NULL : heap.getRef(slot, entry);
+    }
+
+    private int compareToBlob(int blob) {
+        return compare(request, keyAt, keyLength, table, blob);
+    }
+
+    /** Compares a key with a byte field of any object. M4: a byte more than the key decides, so it costs no more than the key is long. */
+    int compare(byte[] key, int at, int length, int slot, int blob) {
+        int from = heap.blobOffset(slot, blob);
+        heap.copy(slot, from, Math.min(heap.blobOffset(slot, blob + 1) - from, length + 1), stored);
+        int order = Arrays.compareUnsigned(key, at, at + length, stored.array(), 0, stored.length());
+        stored.reset(MAX_IDLE_BYTES);
+        return order;
+    }
+}

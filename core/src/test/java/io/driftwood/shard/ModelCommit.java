@@ -1,0 +1,299 @@
+package io.driftwood.shard;
+
+import static io.driftwood.shard.ShardModel.require;
+
+import io.driftwood.shard.ModelLock.Mode;
+import io.driftwood.shard.ModelTransactions.Change;
+import io.driftwood.shard.ModelTransactions.Prepared;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.RefWord;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.SizeClasses;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What one request that is not a batch means. Its guards and edits run as a batch's would, one after another, on a copy of
+ * the state that has no limit. What they have made of each object there is then the commit's change to it.
+ */
+final class ModelCommit {
+    static final Set<Op> GUARDS = EnumSet.of(
+            Op.EXPECT_REF,
+            Op.EXPECT_LONG,
+            Op.EXPECT_BYTES,
+            Op.EXPECT_IMAGE,
+            Op.EXPECT_TYPE,
+            Op.EXPECT_ENTRY,
+            Op.EXPECT_ROOT,
+            Op.EXPECT_LEASE);
+    static final Set<Op> EDITS = EnumSet.of(
+            Op.SET_REF,
+            Op.SET_LONG,
+            Op.SET_BYTES,
+            Op.SET_IMAGE,
+            Op.SET_ENTRY,
+            Op.GROW,
+            Op.ADD_WITHIN,
+            Op.SEND,
+            Op.ACKNOWLEDGE,
+            Op.SET_ROOT);
+
+    private final ShardModel model;
+    private final ModelState state;
+    private final Reader in;
+    private final List<ModelLock> locks = new ArrayList<>();
+    private final List<Change> changes = new ArrayList<>();
+    private final List<Long> pins = new ArrayList<>();
+    private final List<Long> sparePins = new ArrayList<>();
+    private final TreeMap<String, Long> roots = new TreeMap<>();
+    private final TreeMap<Long, ModelObject> puts = new TreeMap<>();
+    private boolean prepares;
+
+    // Of the object that is being edited.
+    private long object;
+    private boolean isWritten;
+    private boolean isReshaped;
+    private int highestLong;
+    private final List<Long> stored = new ArrayList<>();
+    private final List<ModelLock> adds = new ArrayList<>();
+
+    ModelCommit(ShardModel model, Reader in) {
+        this.model = model;
+        this.state = model.state;
+        this.in = in;
+    }
+
+    void run(RequestKind kind, Writer out) {
+        switch (kind) {
+            case COMMIT -> state.transactions.end(changes(() -> {}), true);
+            case PREPARE -> prepare(in.i64());
+            case DECIDE -> decide(in.i64());
+            case ABORT -> {
+                state.transactions.decide(in.i64(), false);
+                require(!in.hasMore());
+            }
+            case LEASE_REFS -> lease(in.u8(), in.u16(), in.u16(), out);
+        }
+    }
+
+    private void lease(int sizeClass, int least, int most, Writer out) {
+        require(!in.hasMore() && SizeClasses.isValid(sizeClass) && least <= most && most <= 4096);
+        long each = 8L + (sizeClass == SizeClasses.UNSIZED ? 512 : SizeClasses.cellBytes(sizeClass));
+        requireRoom(least * each);
+        long spare = Math.min(state.roomBytes(), state.limitBytes / 16 - state.blankBytes());
+        for (int left = Math.clamp(spare / each, least, most); left > 0; ) {
+            RefWord word = state.lease(sizeClass, Math.min(left, 64));
+            word.write(out);
+            left -= word.count();
+            model.workBytes += 32L * word.count();
+        }
+    }
+
+    private void requireRoom(long bytes) {
+        if (bytes > 0 && bytes > state.roomBytes()) throw new RequestFailure(Outcome.HEAP_FULL, state.limitBytes);
+    }
+
+    private static void requirePeer(int shard) {
+        require(shard != Rig.SHARD);
+        require(shard == Rig.OTHER_SHARD, Outcome.BUSY);
+    }
+
+    private void prepare(long transaction) {
+        requirePeer(in.u16());
+        in.u16();
+        prepares = true;
+        TreeMap<Long, Prepared> prepared = state.transactions.prepared;
+        prepared.put(transaction, changes(() -> require(!prepared.containsKey(transaction))));
+    }
+
+    private void decide(long transaction) {
+        Reader participants = new Reader().slice(in, 2 * in.u16());
+        boolean hasOne = participants.hasMore();
+        for (int i = 0; participants.hasMore(); i++) {
+            requirePeer(participants.u16());
+            require(i == 0);
+        }
+        Runnable lastCheck = () -> {
+            require(transaction > 0, Outcome.ABORTED);
+            require(!hasOne || state.committed.add(transaction));
+        };
+        state.transactions.end(changes(lastCheck), true);
+    }
+
+    /** @param lastCheck comes before any cell is made, since a request that is refused must use up no references */
+    private Prepared changes(Runnable lastCheck) {
+        model.ignoresClaims = in.bool();
+        guards();
+        model.state = state.copy();
+        model.state.isUnlimited = true;
+        edits();
+        model.state = state;
+        while (in.hasMore()) put(in.i64(), ModelObject.read(in));
+        List<Long> messages = locks.stream()
+                .filter(lock -> lock.mode() == Mode.SEND)
+                .map(ModelLock::detail)
+                .toList();
+        require(puts.keySet().containsAll(messages) && Set.copyOf(messages).size() == messages.size());
+
+        long editBytes = Math.max(
+                0,
+                changes.stream()
+                        .mapToLong(change -> state.growth(change.object(), change.after()))
+                        .sum());
+        long putBytes = puts.entrySet().stream()
+                .mapToLong(put -> Math.max(0, state.growth(put.getKey(), put.getValue())))
+                .sum();
+        requireRoom(editBytes + putBytes + 520L * messages.size());
+        lastCheck.run();
+
+        puts.forEach(state::force);
+        locks.replaceAll(
+                lock -> lock.mode() == Mode.SEND ? state.channels.makeCell(lock.object(), lock.detail()) : lock);
+        for (ModelLock lock : locks)
+            if (lock.mode() == Mode.SEND || lock.mode() == Mode.ACKNOWLEDGE)
+                pins.addAll(List.of(lock.object(), lock.detail()));
+        state.roots.putAll(roots);
+        state.roots.values().removeIf(ref -> ref == Refs.NULL);
+        return new Prepared(locks, changes, pins, sparePins, editBytes);
+    }
+
+    /** The operands that come next, to be read a second time. */
+    private Reader ahead() {
+        return new Reader().wrap(in.array(), in.position(), in.remaining());
+    }
+
+    private void guards() {
+        TreeMap<Long, TreeSet<Integer>> longsRead = new TreeMap<>();
+        while (in.hasMore() && GUARDS.contains(Op.read(ahead()))) {
+            Op op = Op.read(in);
+            Reader operands = ahead();
+            model.perform(op, false);
+            if (op == Op.EXPECT_LEASE || !prepares) continue;
+            long read = op == Op.EXPECT_ROOT ? Refs.claimOnRoot(operands.bytes()) : operands.i64();
+            Set<Integer> longs = longsRead.computeIfAbsent(read, _ -> new TreeSet<>());
+            if (op == Op.EXPECT_LONG) longs.add(operands.i32());
+            if (op == Op.EXPECT_IMAGE) longs.add(ModelLock.ALL_LONGS);
+        }
+        longsRead.forEach((read, longs) -> {
+            require(Refs.isName(read) || state.get(read).type() != ObjectLayout.CHANNEL);
+            require(!state.isFrozen(read), Outcome.FROZEN);
+            model.requireUnawaited(read);
+            int field = longs.isEmpty() ? ModelLock.NO_LONG : longs.size() == 1 ? longs.first() : ModelLock.ALL_LONGS;
+            locks.add(new ModelLock(Mode.READ, read, field));
+        });
+    }
+
+    private void edits() {
+        while (in.hasMore()) {
+            Op op = Op.read(in);
+            require(op == Op.PUTS || EDITS.contains(op));
+            require(op != Op.SET_ROOT || !prepares);
+            if (op != Op.PUTS && op != Op.SET_ROOT) turnTo(ahead().i64());
+            switch (op) {
+                case PUTS -> {}
+                case SET_ROOT -> roots.put(model.rootName(), model.value(in.i64()));
+                case SEND -> send(in.i64());
+                case ACKNOWLEDGE -> acknowledge(in.i64(), in.i64(), in.i32());
+                default -> edit(op, ahead());
+            }
+            model.completed.add(op);
+            if (op == Op.PUTS) break;
+        }
+        endObject();
+        roots.forEach((name, ref) -> {
+            if (!ref.equals(state.roots.getOrDefault(name, Refs.NULL)))
+                state.transactions.requireUnread(ShardModel.keyOf(name));
+        });
+    }
+
+    private void turnTo(long target) {
+        if (target == object) return;
+        require(object == Refs.NULL || target > object);
+        endObject();
+        object = target;
+    }
+
+    private void endObject() {
+        if (isReshaped && prepares) state.transactions.requireNoAdds(object, ModelLock.ALL_LONGS);
+        if (isWritten) {
+            ModelObject after = model.state.get(object);
+            changes.add(new Change(object, state.get(object), after));
+            locks.add(new ModelLock(Mode.WRITE, object, 0));
+            List<Long> kept =
+                    isReshaped && after.refs().size() > 256 ? state.get(object).refs() : List.of();
+            for (long ref : isReshaped ? after.refs() : stored)
+                if (ref != Refs.NULL) (kept.contains(ref) ? sparePins : pins).add(ref);
+        } else {
+            locks.addAll(adds);
+        }
+        isWritten = false;
+        isReshaped = false;
+        highestLong = -1;
+        stored.clear();
+        adds.clear();
+    }
+
+    private void edit(Op op, Reader operands) {
+        operands.i64();
+        ModelObject before = model.state.get(op == Op.ADD_WITHIN ? model.addable(object) : model.writable(object));
+        int field = op == Op.ADD_WITHIN || op == Op.SET_LONG ? operands.i32() : -1;
+        // Only adds to ascending fields share their object.
+        if (op == Op.ADD_WITHIN && field >= 0 && field <= highestLong) {
+            model.writable(object);
+            isReshaped = true;
+        }
+        highestLong = Math.max(highestLong, field);
+        model.perform(op, false);
+        if (op == Op.ADD_WITHIN)
+            adds.add(new ModelLock(Mode.ADD, object, field, operands.i64(), operands.i64(), operands.i64()));
+        if (op == Op.SET_REF || op == Op.SET_ENTRY) stored.add(Bytes.i64(in.array(), in.position() - 8));
+        isReshaped |= op == Op.SET_BYTES
+                || op == Op.SET_IMAGE
+                || model.state.get(object).bytes() != before.bytes();
+        isWritten |= op != Op.ADD_WITHIN || isReshaped;
+    }
+
+    /** Until its cell is made, a send's lock names the message. */
+    private void send(long channel) {
+        if (prepares) model.requireUnawaited(channel);
+        model.checkSettled(model.channel(channel));
+        state.channels.checkSend(
+                channel,
+                locks.stream()
+                        .filter(lock -> lock.mode() == Mode.SEND && lock.object() == channel)
+                        .count());
+        locks.add(new ModelLock(Mode.SEND, channel, in.i64()));
+    }
+
+    private void acknowledge(long channel, long cell, int attempt) {
+        ModelLock lock = model.checkAcknowledgement(channel, cell, attempt);
+        require(!locks.contains(lock), Outcome.LEASE_ENDED);
+        locks.add(lock);
+    }
+
+    private void put(long blank, ModelObject given) {
+        require(given.type() <= ObjectLayout.MAX_USER_TYPE);
+        if (Refs.shard(blank) == Rig.SHARD) {
+            require(puts.isEmpty() || blank > puts.lastKey());
+            require(state.get(model.value(blank)).type() == ObjectLayout.BLANK);
+            puts.put(blank, given);
+        } else {
+            require(!prepares);
+            requirePeer(Refs.shard(blank));
+            require(given.bytes() <= ObjectLayout.BLANK_BYTES);
+            state.posted.add(blank);
+            for (long ref : given.refs()) if (ref != Refs.NULL) state.posted.add(ref);
+        }
+        for (long ref : given.refs()) model.value(ref);
+    }
+}

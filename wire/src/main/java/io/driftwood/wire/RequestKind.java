@@ -1,0 +1,62 @@
+package io.driftwood.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first byte of a request that is not a batch. A batch begins with the code of an {@link Op}, and those are all
+ * lower. {@link CommitWriter} says what {@code changes} are. Each kind may be sent only in a WRITE frame.
+ */
+public enum RequestKind implements Coded {
+    /** {@code ignoresClaims:bool changes ->}. Commits a transaction that needs no other shard's vote (X1). */
+    COMMIT(64),
+    /**
+     * {@code transaction:i64 home:u16 patienceMs:u16 ignoresClaims:bool changes ->}. Checks the changes, locks what they
+     * name, and keeps the edits until the decision (X5). Its puts are made at once, and must all be on this shard.
+     */
+    PREPARE(65),
+    /**
+     * {@code transaction:i64 count:u16 participant:u16... ignoresClaims:bool changes ->}. A COMMIT that also commits what
+     * the participants have prepared (X6). They are in ascending order.
+     */
+    DECIDE(66),
+    /** {@code transaction:i64 ->}. To a shard that may have prepared, from a program that will never commit. */
+    ABORT(67),
+    /**
+     * {@code class:u8 least:u16 most:u16 -> (word:i32 generation:i32 mask:i64)...}. Leases blanks whose cells are of that
+     * size class (X1). It grants the least or is refused, and goes on towards the most while the shard can spare them.
+     * Each part of its results is a {@link RefWord}.
+     */
+    LEASE_REFS(68);
+
+    private static final Codes<RequestKind> CODES = Codes.of(RequestKind.class);
+
+    private final int code;
+
+    RequestKind(int code) {
+        this.code = code;
+    }
+
+    /** Moves past the kind that begins a request. If the request is a batch, it returns null and does not move. */
+    public static @Nullable RequestKind read(Reader request) {
+        boolean isBatch = !request.hasMore() || request.array()[request.position()] < COMMIT.code;
+        return isBatch ? null : CODES.read(request);
+    }
+
+    /** Moves from just after the kind to the first of the request's changes, or to its end if it has none. */
+    public void skipHead(Reader request) {
+        switch (this) {
+            case COMMIT -> request.skip(1);
+            case PREPARE -> request.skip(Long.BYTES + 2 * Short.BYTES + 1);
+            case DECIDE -> {
+                request.skip(Long.BYTES);
+                request.skip(Short.BYTES * request.u16() + 1);
+            }
+            case ABORT, LEASE_REFS -> request.skip(request.remaining());
+        }
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+}
