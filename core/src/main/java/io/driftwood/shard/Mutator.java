@@ -31,6 +31,7 @@ final class Mutator {
     private final ClaimTable claims;
     private long limitBytes;
     private long overdraftBytes;
+    private long blanksMet;
 
     /** An object that is being rewritten, before and after. */
     private Writer before = new Writer();
@@ -96,8 +97,16 @@ final class Mutator {
 
     /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
     void checkSettled(long ref, int type) {
-        if (type == ObjectLayout.BLANK) throw new RequestFailure(Outcome.UNDELIVERED);
+        if (type == ObjectLayout.BLANK) {
+            blanksMet++;
+            throw new RequestFailure(Outcome.UNDELIVERED);
+        }
         locks.checkReadable(ref);
+    }
+
+    /** How many requests this member has refused for a blank. It is not replicated. */
+    long blanksMet() {
+        return blanksMet;
     }
 
     static boolean isReadable(int type) {

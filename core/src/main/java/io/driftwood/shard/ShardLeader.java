@@ -15,8 +15,6 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
-import io.driftwood.wire.message.DeliverMessage;
-import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.ProbeAckMessage;
@@ -47,6 +45,7 @@ final class ShardLeader {
     private final Account clientRoots;
     private final CollectorInbox inbox;
     private final DeliverySender deliveries;
+    private final DeliveryReceiver arrivals;
     private final LockMonitor lockMonitor;
     private final StuckMoves stuckMoves;
 
@@ -81,6 +80,7 @@ final class ShardLeader {
         this.inbox = new CollectorInbox(collector, context);
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
+        this.arrivals = new DeliveryReceiver(group.id(), state.mutator, log, loop);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
         this.stuckMoves = new StuckMoves(state, log, startNs);
 
@@ -137,7 +137,7 @@ final class ShardLeader {
             case PROBE -> founding.probed(from, ProbeMessage.read(peek));
             case PROBE_ACK -> founding.answered(ProbeAckMessage.read(peek));
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
-            case DELIVER -> deliver(from, DeliverMessage.read(peek), body);
+            case DELIVER -> arrivals.receive(from, body);
             case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
             case INQUIRE -> {
                 if (!InquireMessage.read(peek).transactions().isEmpty())
@@ -155,14 +155,6 @@ final class ShardLeader {
                 marks.cycle(), marks.refs(), marks.count(), marks.hops(), () -> from.send(ack.frame(out, source)));
     }
 
-    /** X2. Locks and outboxes wait for this, so it goes ahead of programs' requests. */
-    private void deliver(Link from, DeliverMessage head, Reader body) {
-        var ack = new DeliverAckMessage(state.heap.shard(), head.term(), head.position(), peek.remaining());
-        while (peek.hasMore()) DeliveryKind.skip(peek);
-        if (log.admitsWaiter(Priority.SYSTEM) && log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
-            log.afterApply(() -> from.send(ack.frame(out, head.source())));
-    }
-
     private void acknowledge(Link to, MoveMessage move) {
         long copy = state.incoming.copy(move.source(), move.id());
         to.send(new MoveAckMessage(state.heap.shard(), move.id(), move.stage(), copy).frame(out, move.source()));
@@ -174,6 +166,7 @@ final class ShardLeader {
             return;
         }
         handler.endTurn();
+        arrivals.endTurn();
         deliveries.endTurn();
         lockMonitor.endTurn();
         if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());

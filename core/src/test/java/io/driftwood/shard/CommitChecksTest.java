@@ -11,6 +11,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
@@ -115,7 +116,7 @@ class CommitChecksTest {
     void aDeliveryThatOutgrowsItsBlankIsPassedOver() {
         long blank = CommitRequests.blanks(Rig.SHARD, rig.results(CommitRequests.lease(SizeClasses.of(16), 1, 1)))[0];
         Writer delivery = CommitRequests.delivery(DeliveryKind.OBJECT).i64(blank);
-        rig.fromOtherShard(MessageType.DELIVER, ModelObject.empty(0, 0, 2).write(delivery));
+        deliver(ModelObject.empty(0, 0, 2).write(delivery));
         assertRefused(Outcome.UNDELIVERED, new Writer().code(Op.READ).i64(blank));
     }
 
@@ -124,9 +125,7 @@ class CommitChecksTest {
         long blank = rig.leaseUnsized(1)[0];
         rig.command(new GcCommand.Open(new ExpiredPrograms(1, new int[0])));
         Writer delivery = CommitRequests.delivery(DeliveryKind.OBJECT).i64(blank);
-        rig.fromOtherShard(
-                MessageType.DELIVER,
-                delivery.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Rig.REMOTE));
+        deliver(delivery.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Rig.REMOTE));
         assertArrayEquals(new long[] {Rig.REMOTE}, rig.follower.edges(blank));
     }
 
@@ -154,6 +153,13 @@ class CommitChecksTest {
         rig.results(fits.bytes(key).i64(ObjectLayout.header(0, 0, 1, 0)));
         rig.results(growing(CommitRequests.prepare(1), value));
         assertRefused(Outcome.LOCKED, fits);
+    }
+
+    private void deliver(Writer delivery) {
+        rig.fromOtherShard(MessageType.DELIVER, delivery);
+        rig.nowNs += 10_000_000;
+        rig.settle();
+        assertEquals(MessageType.DELIVER_ACK, MessageType.read(Reader.of(rig.otherShard.frames.removeLast())));
     }
 
     private static Writer withPuts(Writer request, long... blanks) {

@@ -31,13 +31,11 @@ public enum DeliveryKind implements Coded {
         return CODES.read(in);
     }
 
-    /** Checks the delivery at the reader's position, and moves past it. */
-    public static void skip(Reader in) {
-        if (read(in) != OBJECT) {
-            in.skip(TransactionId.BYTES);
-            return;
-        }
-        in.skip(Long.BYTES);
-        ObjectLayout.skip(in);
+    /** Checks the delivery at the reader's position, moves past it, and returns its kind. */
+    public static DeliveryKind skip(Reader in) {
+        DeliveryKind kind = read(in);
+        in.skip(kind == OBJECT ? Long.BYTES : TransactionId.BYTES);
+        if (kind == OBJECT) ObjectLayout.skip(in);
+        return kind;
     }
 }
