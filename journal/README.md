@@ -26,6 +26,9 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | entry | decision | what decided it |
 |---|---|---|
 | [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
+| [A commit in two passes](two-passes.md) | Check everything and then apply it, and keep a prepare's effects until its decision | Nothing is undone, and there are no before-images |
+| [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Only the shard's half is built |
+| [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
