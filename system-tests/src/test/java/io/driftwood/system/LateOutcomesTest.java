@@ -187,9 +187,13 @@ class LateOutcomesTest extends SmallCluster {
     /** Until its deciding write has gone, a transaction can give up. After that its outcome is that of the whole. */
     @Test
     void aTransactionIsRefusedBeforeItsDecidingWriteAndUnknownAfter() {
+        // This leaves the program some blanks of shard 2. The other object is too large to be delivered, so it takes a
+        // first round.
+        scope.transact(tx -> tx.create(new Item(0), Place.onShard(2)));
+        Draft large = Draft.of().bytes(new byte[1000]);
         List<CompletableFuture<?>> outcomes = outcomesOf(() -> {
             CompletableFuture<?> spread = scope.transactAsync(tx -> CompletableFuture.completedFuture(
-                    List.of(tx.create(new Item(1), Place.onShard(2)), tx.create(new Item(2), Place.onShard(3)))));
+                    List.of(tx.create(new Item(1), Place.onShard(2)), tx.raw().create(Place.onShard(3), large))));
             CompletableFuture<?> single = scope.transactAsync(
                     tx -> CompletableFuture.completedFuture(tx.create(new Item(3), Place.onShard(2))));
             assertRefused(spread);
