@@ -1,6 +1,8 @@
 package io.driftwood.shard;
 
 import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;

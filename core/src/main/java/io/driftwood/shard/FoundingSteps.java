@@ -2,6 +2,8 @@ package io.driftwood.shard;
 
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Findings;

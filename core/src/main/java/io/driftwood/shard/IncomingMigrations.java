@@ -2,6 +2,8 @@ package io.driftwood.shard;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.shard.access.LockTable;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;

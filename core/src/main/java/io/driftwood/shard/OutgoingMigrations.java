@@ -4,6 +4,8 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;

@@ -1,6 +1,11 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Results;
+import io.driftwood.shard.access.Shapes;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;

@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;

@@ -10,6 +10,7 @@ import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.log.LogPosition;
+import io.driftwood.shard.access.Pins;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;

@@ -6,6 +6,7 @@ import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.StillLoop;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.shard.access.Pins;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import java.util.ArrayList;

@@ -8,6 +8,8 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
+import io.driftwood.shard.access.LeaseTable;
+import io.driftwood.shard.access.Pins;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;

@@ -1,6 +1,11 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.Results;
+import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;

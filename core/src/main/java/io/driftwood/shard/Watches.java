@@ -5,6 +5,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.wire.Condition;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;

@@ -10,6 +10,7 @@ import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.MoveOutcome;

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.shard.ModelLock.Mode;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;

@@ -5,6 +5,7 @@ import static io.driftwood.shard.ShardModel.require;
 import io.driftwood.shard.ModelLock.Mode;
 import io.driftwood.shard.ModelTransactions.Change;
 import io.driftwood.shard.ModelTransactions.Prepared;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;

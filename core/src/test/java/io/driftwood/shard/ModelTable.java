@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;

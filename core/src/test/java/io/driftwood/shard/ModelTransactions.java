@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.shard.ModelLock.Mode;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.TransactionId;
 import java.math.BigInteger;

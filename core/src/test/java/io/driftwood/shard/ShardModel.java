@@ -2,6 +2,9 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.shard.access.ClaimTable;
+import io.driftwood.shard.access.Pins;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;

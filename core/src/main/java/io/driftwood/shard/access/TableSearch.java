@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.ObjectLayout;
@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /** Looks up keys in the {@link TableLayout tables} of a heap. */
-final class TableSearch {
+public final class TableSearch {
     private static final int MAX_IDLE_BYTES = 4096;
     private static final byte[] NO_KEY = {};
 
@@ -24,19 +24,19 @@ final class TableSearch {
     private int keyAt;
     private int keyLength;
 
-    TableSearch(Heap heap) {
+    public TableSearch(Heap heap) {
         this.heap = heap;
     }
 
     /** As {@link TableLayout#search}, for the key that comes next in a request. */
-    int find(int slot, Reader in) {
+    public int find(int slot, Reader in) {
         Shapes.checkTable(heap.refAt(slot), heap.header(slot));
         int length = in.i32();
         return find(slot, in.array(), in.skip(length), length);
     }
 
     /** The object must be a table. */
-    int find(int slot, byte[] key, int at, int length) {
+    public int find(int slot, byte[] key, int at, int length) {
         table = slot;
         request = key;
         keyAt = at;
@@ -46,12 +46,12 @@ final class TableSearch {
         return entry;
     }
 
-    int entries(int slot) {
+    public int entries(int slot) {
         return ObjectLayout.refs(heap.header(slot));
     }
 
     /** Null for a key that was not found. */
-    long value(int slot, int entry) {
+    public long value(int slot, int entry) {
         return entry < 0 ? Refs.NULL : heap.getRef(slot, entry);
     }
 
@@ -60,7 +60,7 @@ final class TableSearch {
     }
 
     /** Compares a key with a byte field of any object. M4: a byte more than the key decides, so it costs no more than the key is long. */
-    int compare(byte[] key, int at, int length, int slot, int blob) {
+    public int compare(byte[] key, int at, int length, int slot, int blob) {
         int from = heap.blobOffset(slot, blob);
         heap.copy(slot, from, Math.min(heap.blobOffset(slot, blob + 1) - from, length + 1), stored);
         int order = Arrays.compareUnsigned(key, at, at + length, stored.array(), 0, stored.length());

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
@@ -16,7 +16,7 @@ import io.driftwood.wire.Writer;
  * if a later operation fails. What the barrier kept is not taken back, which only errs on the side
  * of keeping.
  */
-final class Mutator {
+public final class Mutator {
     private static final int MAX_REWRITTEN_BYTES = Limit.REWRITTEN_BYTES.max();
 
     private static final int WORK_BYTES_PER_UNDO = 16;
@@ -41,7 +41,7 @@ final class Mutator {
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
 
-    Mutator(Heap heap, ShardCollector collector, LockTable locks, ClaimTable claims) {
+    public Mutator(Heap heap, ShardCollector collector, LockTable locks, ClaimTable claims) {
         this.locks = locks;
         this.claims = claims;
         this.heap = heap;
@@ -49,11 +49,11 @@ final class Mutator {
         this.undo = new UndoLog(heap);
     }
 
-    void setLimit(long bytes) {
+    public void setLimit(long bytes) {
         limitBytes = bytes;
     }
 
-    long limitBytes() {
+    public long limitBytes() {
         return limitBytes;
     }
 
@@ -62,21 +62,21 @@ final class Mutator {
         return limitBytes + overdraftBytes - locks.reservedBytes();
     }
 
-    long roomBytes() {
+    public long roomBytes() {
         return mostBytes() - heap.bytes();
     }
 
     /** What does not grow always has room. */
-    void checkRoomFor(long bytes) {
+    public void checkRoomFor(long bytes) {
         if (bytes > 0 && bytes > roomBytes()) throw full();
     }
 
-    RequestFailure full() {
+    public RequestFailure full() {
         return new RequestFailure(Outcome.HEAP_FULL, limitBytes);
     }
 
     /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
-    void withOverdraft(Runnable change) {
+    public void withOverdraft(Runnable change) {
         overdraftBytes = Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
         try {
             change.run();
@@ -86,7 +86,7 @@ final class Mutator {
     }
 
     /** The slot of an object that a program may read. T2: references can be guessed, so a channel's parts are refused. */
-    int readable(long ref) {
+    public int readable(long ref) {
         int slot = existing(ref);
         int type = heap.type(slot);
         checkSettled(ref, type);
@@ -96,7 +96,7 @@ final class Mutator {
     }
 
     /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
-    void checkSettled(long ref, int type) {
+    public void checkSettled(long ref, int type) {
         if (type == ObjectLayout.BLANK) {
             blanksMet++;
             throw new RequestFailure(Outcome.UNDELIVERED);
@@ -105,33 +105,33 @@ final class Mutator {
     }
 
     /** How many requests this member has refused for a blank. It is not replicated. */
-    long blanksMet() {
+    public long blanksMet() {
         return blanksMet;
     }
 
-    static boolean isReadable(int type) {
+    public static boolean isReadable(int type) {
         return type <= ObjectLayout.MAX_USER_TYPE || type == ObjectLayout.CHANNEL;
     }
 
-    int existing(long ref) {
+    public int existing(long ref) {
         if (!heap.contains(ref)) throw missing(ref);
         return Refs.slot(ref);
     }
 
     /** The slot of an object that nothing but a pending add (X10) keeps from migrating. */
-    int movable(long ref) {
+    public int movable(long ref) {
         int slot = unfrozen(ref);
         locks.checkUnread(ref);
         return slot;
     }
 
     /** The slot of an object whose fields a program may set. */
-    int editable(long ref, boolean ignoresClaims) {
+    public int editable(long ref, boolean ignoresClaims) {
         return checkMutable(ref, movable(ref), ignoresClaims);
     }
 
     /** X10: the same for an add, which has to wait only for the readers of its own field. */
-    int addable(long ref, boolean ignoresClaims) {
+    public int addable(long ref, boolean ignoresClaims) {
         return checkMutable(ref, unfrozen(ref), ignoresClaims);
     }
 
@@ -150,7 +150,7 @@ final class Mutator {
     }
 
     /** Returns a reference that is to be stored. Only this shard's can be checked: a forged one to another fails when it is followed. */
-    long storable(long ref) {
+    public long storable(long ref) {
         boolean isValid = heap.isLocal(ref)
                 ? heap.contains(ref) || heap.isLost(ref)
                 : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY && !Refs.isName(ref);
@@ -159,12 +159,12 @@ final class Mutator {
     }
 
     /** The same for each reference of a valid image. */
-    void checkStorable(byte[] image, int at) {
+    public void checkStorable(byte[] image, int at) {
         for (int field = 0, count = ObjectLayout.refs(Bytes.i64(image, at)); field < count; field++)
             storable(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
 
-    static RequestFailure filledAlready(long ref) {
+    public static RequestFailure filledAlready(long ref) {
         return new RequestFailure(Refs.format(ref) + " has been filled already");
     }
 
@@ -174,7 +174,7 @@ final class Mutator {
                 : new RequestFailure(Refs.format(ref) + " is not an object of shard " + heap.shard());
     }
 
-    long create() {
+    public long create() {
         if (!heap.hasRoomToCreate(mostBytes())) throw full();
         long ref = undo.create();
         collector.onAllocate(Refs.slot(ref));
@@ -182,7 +182,7 @@ final class Mutator {
     }
 
     /** Gives a blank object its image. */
-    void fill(int slot, byte[] image, int at, int size) {
+    public void fill(int slot, byte[] image, int at, int size) {
         if (heap.type(slot) != ObjectLayout.BLANK) throw filledAlready(heap.refAt(slot));
         replace(slot, image, at, size);
     }
@@ -193,14 +193,14 @@ final class Mutator {
     }
 
     /** Makes one of the runtime's own objects, with two references and two longs at most, all zero. */
-    int fill(long blank, int type, int refs, int longs) {
+    public int fill(long blank, int type, int refs, int longs) {
         scratch.truncate(0).i64(ObjectLayout.header(type, refs, longs, 0));
         for (int i = 0; i < refs + longs; i++) scratch.i64(0);
         fill(Refs.slot(blank), scratch.array(), 0, scratch.length());
         return Refs.slot(blank);
     }
 
-    void setLong(int slot, int field, long value) {
+    public void setLong(int slot, int field, long value) {
         undo.setLong(slot, field, value);
     }
 
@@ -208,37 +208,37 @@ final class Mutator {
         undo.setType(slot, type);
     }
 
-    void setRef(int slot, int field, long ref) {
+    public void setRef(int slot, int field, long ref) {
         if (heap.getRef(slot, field) != ref) collector.edges().setRef(undo, slot, field, ref);
     }
 
     /** Puts a reference in place of a name, in an image that this request has just put in. To undo that is to undo this (H4). */
-    void bind(int slot, int field, long ref) {
+    public void bind(int slot, int field, long ref) {
         collector.edges().setRef(slot, field, ref);
     }
 
-    void setBlob(int slot, int blob, byte[] bytes, int at, int length) {
+    public void setBlob(int slot, int blob, byte[] bytes, int at, int length) {
         ObjectLayout.writeWithBlob(beginRewrite(slot), blob, bytes, at, length, scratch);
         endRewrite(slot);
     }
 
     /** Adds empty fields after the existing ones of each kind. */
-    void grow(int slot, long newHeader) {
+    public void grow(int slot, long newHeader) {
         ObjectLayout.writeGrown(beginRewrite(slot), newHeader, scratch);
         endRewrite(slot);
     }
 
-    void insertEntry(int table, int entry, byte[] key, int at, int length, long value) {
+    public void insertEntry(int table, int entry, byte[] key, int at, int length, long value) {
         TableLayout.writeWith(beginRewrite(table), entry, key, at, length, value, scratch);
         endRewrite(table);
     }
 
-    void removeEntry(int table, int entry) {
+    public void removeEntry(int table, int entry) {
         TableLayout.writeWithout(beginRewrite(table), entry, scratch);
         endRewrite(table);
     }
 
-    void setImage(int slot, byte[] image, int at, int size) {
+    public void setImage(int slot, byte[] image, int at, int size) {
         beginRewrite(slot);
         scratch.raw(image, at, size);
         endRewrite(slot);
@@ -260,23 +260,23 @@ final class Mutator {
     }
 
     /** Counts more work, unless the request has had its share. */
-    void charge(int bytes) {
+    public void charge(int bytes) {
         if (workBytes > MAX_REWRITTEN_BYTES) throw new RequestFailure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
         workBytes += bytes;
     }
 
     /** For a change to something other than an object. */
-    void onRollback(Runnable takeBack) {
+    public void onRollback(Runnable takeBack) {
         undo.onRollback(takeBack);
     }
 
-    void rollBack() {
+    public void rollBack() {
         workBytes += WORK_BYTES_PER_UNDO * undo.size();
         undo.rollBack();
     }
 
     /** Ends a request, making its changes final. Returns its work, in bytes. */
-    int finish() {
+    public int finish() {
         undo.commit();
         int spentBytes = workBytes;
         workBytes = 0;

@@ -1,7 +1,10 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -11,14 +14,14 @@ import io.driftwood.wire.message.DeliveryKind;
 import java.util.function.LongConsumer;
 
 /** This shard's side of transactions whose home is elsewhere: it takes in their new objects (X2), and their decisions (X5). */
-final class TransactionParticipant {
+public final class TransactionParticipant {
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
     private final LockTable locks;
     private final EffectWriter writer;
 
-    TransactionParticipant(ShardParts parts) {
+    public TransactionParticipant(ShardParts parts) {
         this.heap = parts.heap();
         this.collector = parts.collector();
         this.mutator = parts.mutator();
@@ -27,7 +30,7 @@ final class TransactionParticipant {
     }
 
     /** Ends a transaction, unless it has ended already. Its prepare made every check and reserved its room. */
-    void decide(TransactionId id, boolean commits) {
+    public void decide(TransactionId id, boolean commits) {
         LockTable.Prepared prepared = locks.release(id);
         if (prepared == null) return;
         if (commits) writer.apply(prepared.effects);
@@ -41,12 +44,12 @@ final class TransactionParticipant {
      * <p>These pins need no barrier when they go. Each trace takes all that there are at its first instant, and nobody can read one.
      * Those that come later are a program's stores, which neither trace has to see.
      */
-    void forEachPin(LongConsumer pin) {
+    public void forEachPin(LongConsumer pin) {
         for (LockTable.Prepared prepared : locks.prepared()) writer.forEachRef(prepared.effects, pin);
     }
 
     /** Takes the body of a DELIVER frame, which was checked before it was logged. */
-    void applyDeliveries(Reader in) {
+    public void applyDeliveries(Reader in) {
         // Q3: an absent shard may be bringing an old object's only path to a new one.
         if (collector.boundary().lacksShard(DeliverMessage.read(in).source())) collector.forgetBoundary();
         while (in.hasMore()) {

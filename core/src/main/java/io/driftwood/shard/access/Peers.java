@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Outcome;
@@ -8,30 +8,30 @@ import java.util.BitSet;
 import java.util.List;
 
 /** What a shard knows of the others. Its members' maps differ, so the log says. It is replicated. */
-final class Peers {
+public final class Peers {
     /** The shards that are known to be open, which they then are for the cluster's life. */
     private final BitSet open = new BitSet();
 
     private final int self;
     private int rootShard;
 
-    Peers(int self) {
+    public Peers(int self) {
         this.self = self;
     }
 
     /** What is sent to another shard is repeated until it is answered, so it must be one that exists. Returns it. */
-    int checkOther(int shard) {
+    public int checkOther(int shard) {
         if (shard == self) throw new RequestFailure("shard " + shard + " is this one");
         if (!isOpen(shard)) throw new RequestFailure(Outcome.BUSY);
         return shard;
     }
 
-    boolean isOpen(int shard) {
+    public boolean isOpen(int shard) {
         return open.get(shard);
     }
 
     /** A founded cluster may lack shards that the former one had. */
-    void forgetAll() {
+    public void forgetAll() {
         open.clear();
         rootShard = 0;
     }
@@ -41,8 +41,8 @@ final class Peers {
         return rootShard;
     }
 
-    /** The body of a {@link RecordKind#PEERS} record with what the map has to add. It is empty if there is nothing. */
-    byte[] newsIn(ClusterMap map) {
+    /** The body of a {@code PEERS} record with what the map has to add. It is empty if there is nothing. */
+    public byte[] newsIn(ClusterMap map) {
         List<ClusterMap.ShardEntry> news = map.shards().stream()
                 .filter(entry -> entry.open() && !isOpen(entry.id()))
                 .toList();
@@ -52,12 +52,12 @@ final class Peers {
         return out.toArray();
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.u16(rootShard).list(open.stream().boxed().toList(), (shard, to) -> to.u16(shard));
     }
 
     /** Adds a record, or all that was written. A new leader's map may be older than the last one's. */
-    void read(Reader in) {
+    public void read(Reader in) {
         int named = in.u16();
         if (named != 0) rootShard = named;
         for (int left = in.count(2); left > 0; left--) open.set(in.u16());

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Coded;
@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  * What a commit's edits come to once they have been checked: a list of changes, none of which can fail. The home applies them
  * at once. A participant keeps a copy until the decision (X5). Those of one target are next to each other.
  */
-final class Effects {
+public final class Effects {
     private static final int MAX_IDLE_BYTES = 16 << 10;
 
     // Each effect is target:i64 value:i64 field:i32 kind:u8.
@@ -22,7 +22,7 @@ final class Effects {
     private static final int KIND = 20;
     private static final int BYTES = 21;
 
-    enum Kind implements Coded {
+    public enum Kind implements Coded {
         SET_REF(0),
         SET_LONG(1),
         ADD(2),
@@ -50,64 +50,64 @@ final class Effects {
     private final Writer list = new Writer(0);
     private final Writer images = new Writer(0);
 
-    void add(Kind kind, long target, int field, long value) {
+    public void add(Kind kind, long target, int field, long value) {
         list.i64(target).i64(value).i32(field).u8(kind.code);
     }
 
-    void addImage(long target, Writer image) {
+    public void addImage(long target, Writer image) {
         add(Kind.REPLACE, target, image.length(), images.length());
         append(image, images);
     }
 
-    int count() {
+    public int count() {
         return list.length() / BYTES;
     }
 
     /** Drops the latest, none of which may be an image. */
-    void truncate(int count) {
+    public void truncate(int count) {
         list.truncate(count * BYTES);
     }
 
-    void clear() {
+    public void clear() {
         list.reset(MAX_IDLE_BYTES);
         images.reset(MAX_IDLE_BYTES);
     }
 
-    Kind kind(int effect) {
+    public Kind kind(int effect) {
         return Kind.CODES.get(list.array()[effect * BYTES + KIND] & 0xFF);
     }
 
-    long target(int effect) {
+    public long target(int effect) {
         return Bytes.i64(list.array(), effect * BYTES);
     }
 
-    int field(int effect) {
+    public int field(int effect) {
         return Bytes.i32(list.array(), effect * BYTES + FIELD);
     }
 
-    long value(int effect) {
+    public long value(int effect) {
         return Bytes.i64(list.array(), effect * BYTES + VALUE);
     }
 
-    void setValue(int effect, long value) {
+    public void setValue(int effect, long value) {
         Bytes.putI64(list.array(), effect * BYTES + VALUE, value);
     }
 
-    byte[] images() {
+    public byte[] images() {
         return images.array();
     }
 
-    int bytes() {
+    public int bytes() {
         return list.length() + images.length();
     }
 
     /** Each object and channel that changes, once. */
-    LongStream targets() {
+    public LongStream targets() {
         return IntStream.range(0, count()).mapToLong(this::target).distinct();
     }
 
     /** It takes no more room than it needs. */
-    Effects copy() {
+    public Effects copy() {
         Effects copy = new Effects();
         append(list, copy.list);
         append(images, copy.images);
@@ -118,12 +118,12 @@ final class Effects {
         to.raw(from.array(), 0, from.length());
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         append(list, out.i32(list.length()));
         append(images, out.i32(images.length()));
     }
 
-    static Effects read(Reader in) {
+    public static Effects read(Reader in) {
         Effects effects = new Effects();
         for (Writer part : List.of(effects.list, effects.images)) {
             int length = in.count(1);

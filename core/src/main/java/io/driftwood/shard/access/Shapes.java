@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
@@ -7,23 +7,23 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 
 /** Reads the operands that must suit an object's header. Batches and commits refuse the same ones, in the same words. */
-final class Shapes {
+public final class Shapes {
     private Shapes() {}
 
     /** T2: the references in the runtime's own objects are not for programs. */
-    static int visibleRefs(long header) {
+    public static int visibleRefs(long header) {
         return ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE ? 0 : ObjectLayout.refs(header);
     }
 
-    static int refField(long object, long header, Reader in) {
+    public static int refField(long object, long header, Reader in) {
         return field(object, visibleRefs(header), "reference", in);
     }
 
-    static int longField(long object, long header, Reader in) {
+    public static int longField(long object, long header, Reader in) {
         return field(object, ObjectLayout.longs(header), "long", in);
     }
 
-    static int blobField(long object, long header, Reader in) {
+    public static int blobField(long object, long header, Reader in) {
         return field(object, ObjectLayout.blobs(header), "byte", in);
     }
 
@@ -34,7 +34,7 @@ final class Shapes {
     }
 
     /** The header that the operands of a GROW lead to. */
-    static long grown(long header, Reader in) {
+    public static long grown(long header, Reader in) {
         int refs = in.i32();
         int longs = in.i32();
         int blobs = in.i32();
@@ -43,12 +43,12 @@ final class Shapes {
         return ObjectLayout.grown(header, refs, longs, blobs);
     }
 
-    static void checkTable(long object, long header) {
+    public static void checkTable(long object, long header) {
         if (!TableLayout.isTable(header)) throw new RequestFailure(Refs.format(object) + " is not a table");
     }
 
     /** Moves past an image of a type that programs may use, and returns its size. */
-    static int skipUserImage(Reader in) {
+    public static int skipUserImage(Reader in) {
         int at = in.position();
         int size = ObjectLayout.skip(in);
         int type = ObjectLayout.type(Bytes.i64(in.array(), at));
@@ -57,7 +57,7 @@ final class Shapes {
     }
 
     /** The same for an image that is to replace the one with this header. */
-    static int skipReplacement(long header, Reader in) {
+    public static int skipReplacement(long header, Reader in) {
         int at = in.position();
         int size = skipUserImage(in);
         long given = Bytes.i64(in.array(), at);

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Shards come to agree on the order as in Skeen's atomic multicast. Each proposes a timestamp that puts a new claim last
  * in its own queues, and the program repeats the claim with the highest of them.
  */
-final class ClaimTable {
+public final class ClaimTable {
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
     /** @param objects for each, whether it is to be written */
-    record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, Boolean> objects) {
-        boolean writes(long object) {
+    public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, Boolean> objects) {
+        public boolean writes(long object) {
             return requireNonNull(objects.get(object));
         }
     }
@@ -51,12 +51,12 @@ final class ClaimTable {
     }
 
     /** But a shared lock is. Readers whose locks overlapped would otherwise keep a writer out for ever. */
-    void checkNoWriterWaits(long object) {
+    public void checkNoWriterWaits(long object) {
         if (count > 0 && writers.containsKey(object)) throw claimed;
     }
 
     /** A timestamp that comes after every claim on these objects. */
-    long nextTimestamp(SortedMap<Long, Boolean> objects) {
+    public long nextTimestamp(SortedMap<Long, Boolean> objects) {
         long latest = 0;
         for (long object : objects.keySet()) {
             TreeSet<Claim> queue = queues.get(object);
@@ -66,7 +66,7 @@ final class ClaimTable {
     }
 
     /** How many turns it has to wait at least. Readers that are next to each other share one. */
-    int turnsBefore(Claim claim) {
+    public int turnsBefore(Claim claim) {
         int most = 0;
         for (long object : claim.objects().keySet()) {
             int turns = 0;
@@ -82,18 +82,18 @@ final class ClaimTable {
     }
 
     /** How many claims share its objects, which is what {@link #turnsBefore} can cost. */
-    int rivals(Claim claim) {
+    public int rivals(Claim claim) {
         int rivals = 0;
         for (long object : claim.objects().keySet())
             rivals += requireNonNull(queues.get(object)).size();
         return rivals;
     }
 
-    void checkRoomFor(Claim claim) {
+    public void checkRoomFor(Claim claim) {
         if (count + claim.objects().size() > Limit.CLAIMS.max()) throw RequestFailure.busy(Limit.CLAIMS);
     }
 
-    void add(Claim claim) {
+    public void add(Claim claim) {
         if (claim.objects().isEmpty()) return;
         byId.put(claim.id(), claim);
         byEnd.add(claim);
@@ -104,8 +104,7 @@ final class ClaimTable {
         count += claim.objects().size();
     }
 
-    @Nullable
-    Claim remove(TransactionId id) {
+    public @Nullable Claim remove(TransactionId id) {
         Claim claim = byId.remove(id);
         if (claim == null) return null;
         byEnd.remove(claim);
@@ -120,12 +119,12 @@ final class ClaimTable {
     }
 
     /** So a program that has died or paused holds nobody up for long. */
-    void expire(long clockMs) {
+    public void expire(long clockMs) {
         while (count > 0 && byEnd.first().endMs() < clockMs)
             remove(byEnd.first().id());
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.i32(byEnd.size());
         for (Claim claim : byEnd) {
             claim.id().write(out);
@@ -134,12 +133,12 @@ final class ClaimTable {
         }
     }
 
-    void read(Reader in) {
+    public void read(Reader in) {
         for (int left = in.count(TransactionId.BYTES); left > 0; left--)
             add(new Claim(TransactionId.read(in), in.i64(), in.i64(), readObjects(in)));
     }
 
-    static SortedMap<Long, Boolean> readObjects(Reader in) {
+    public static SortedMap<Long, Boolean> readObjects(Reader in) {
         int count = in.count(Long.BYTES + 1);
         if (count > Limit.CLAIMED_OBJECTS.max()) throw new RequestFailure(Limit.CLAIMED_OBJECTS.exceededBy(count));
         SortedMap<Long, Boolean> objects = new TreeMap<>();

@@ -1,6 +1,15 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.ClaimTable;
+import io.driftwood.shard.access.Effects;
+import io.driftwood.shard.access.Lock;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.Peers;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Results;
+import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
@@ -20,7 +29,7 @@ import java.util.TreeMap;
  * Runs the requests that are not batches: see {@link RequestKind}. A COMMIT, a PREPARE and a DECIDE each make two passes. The first
  * only reads, and the second can't fail, so nothing is ever undone.
  */
-final class Commits {
+public final class Commits {
     /** A send's cell begins as an unsized blank. */
     private static final int CELL_BYTES = Heap.leaseBytes(SizeClasses.UNSIZED);
 
@@ -37,7 +46,7 @@ final class Commits {
     private final Puts puts;
     private final EffectWriter writer;
 
-    Commits(ShardParts parts, Outbox outbox, TransactionHome home, TransactionParticipant participant) {
+    public Commits(ShardParts parts, Outbox outbox, TransactionHome home, TransactionParticipant participant) {
         this.heap = parts.heap();
         this.mutator = parts.mutator();
         this.locks = parts.locks();
@@ -53,7 +62,7 @@ final class Commits {
     }
 
     /** Takes a request after its kind. It returns false for a conflict, and throws any other refusal. */
-    boolean run(RequestKind kind, Reader in, int program, Results results) {
+    public boolean run(RequestKind kind, Reader in, int program, Results results) {
         try {
             return switch (kind) {
                 case COMMIT -> commit(in, program);

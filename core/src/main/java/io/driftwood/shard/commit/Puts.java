@@ -1,6 +1,11 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.Peers;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;

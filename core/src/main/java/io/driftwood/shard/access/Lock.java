@@ -1,7 +1,7 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 /** X5: what a prepared transaction holds until its decision. */
-sealed interface Lock {
+public sealed interface Lock {
     /** An object, or the {@link NamedRoots#key key} of a named root. */
     long object();
 
@@ -12,7 +12,7 @@ sealed interface Lock {
      */
     record Shared(long object, int longField) implements Lock {
         /** One lock for what both have read of the same object. */
-        Shared and(Shared other) {
+        public Shared and(Shared other) {
             if (longField == other.longField || other.longField == LockTable.NO_LONG) return this;
             return longField == LockTable.NO_LONG ? other : new Shared(object, LockTable.ALL_LONGS);
         }

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static io.driftwood.wire.Invariants.check;
 
@@ -18,10 +18,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Named roots and tickets: the roots that programs keep in a shard. */
-final class Pins {
+public final class Pins {
     static final int MAX_NAME_BYTES = Limit.ROOT_NAME_BYTES.max();
     static final int MAX_ROOTS = Limit.ROOTS.max();
-    static final int NO_TOKEN = 0;
+    public static final int NO_TOKEN = 0;
     private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE, NO_TOKEN);
 
     private final TreeMap<String, Long> roots = new TreeMap<>();
@@ -37,13 +37,13 @@ final class Pins {
      * @param endMs by the shard's clock
      * @param token stands for the one that its issuer showed
      */
-    record Ticket(long number, long ref, long endMs, int token) {}
+    public record Ticket(long number, long ref, long endMs, int token) {}
 
-    long root(String name) {
+    public long root(String name) {
         return roots.getOrDefault(name, Refs.NULL);
     }
 
-    void setRoot(String name, long ref) {
+    public void setRoot(String name, long ref) {
         int before = roots.size();
         if (ref == Refs.NULL) roots.remove(name);
         else roots.put(name, ref);
@@ -54,40 +54,38 @@ final class Pins {
         return roots.size();
     }
 
-    List<String> namesAfter(String name, int limit) {
+    public List<String> namesAfter(String name, int limit) {
         return roots.tailMap(name, false).keySet().stream().limit(limit).toList();
     }
 
-    @Nullable
-    Ticket ticket(long number) {
+    public @Nullable Ticket ticket(long number) {
         return tickets.get(number);
     }
 
     /** Promise 15: a ticket outlasts its issuer, so no one token may take all the places. */
-    void checkRoomForTicket(int token) {
+    public void checkRoomForTicket(int token) {
         if (countByToken.getOrDefault(token, 0) >= Limit.TICKETS.max()) throw RequestFailure.busy(Limit.TICKETS);
         if (tickets.size() >= Limit.TICKETS_OF_ALL.max()) throw RequestFailure.busy(Limit.TICKETS_OF_ALL);
     }
 
-    void add(Ticket ticket) {
+    public void add(Ticket ticket) {
         check(tickets.put(ticket.number(), ticket) == null, "T2: a ticket is issued once");
         byEnd.add(ticket);
         countByToken.merge(ticket.token(), 1, Integer::sum);
     }
 
-    void remove(Ticket ticket) {
+    public void remove(Ticket ticket) {
         check(tickets.remove(ticket.number()) != null, "T2: a ticket ends once");
         byEnd.remove(ticket);
         countByToken.computeIfPresent(ticket.token(), (_, count) -> count == 1 ? null : count - 1);
     }
 
-    @Nullable
-    Ticket nextToEnd() {
+    public @Nullable Ticket nextToEnd() {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
     /** It goes by keys, since the pins change between its steps. */
-    final class Walk implements RootProvider.PinWalk {
+    public final class Walk implements RootProvider.PinWalk {
         /** No name is empty. Null once it is past the roots. */
         private @Nullable String afterName = "";
 
@@ -116,20 +114,20 @@ final class Pins {
         }
     }
 
-    void forEachRoot(BiConsumer<String, Long> root) {
+    public void forEachRoot(BiConsumer<String, Long> root) {
         roots.forEach(root);
     }
 
-    void forEachTicket(Consumer<Ticket> ticket) {
+    public void forEachTicket(Consumer<Ticket> ticket) {
         byEnd.forEach(ticket);
     }
 
     /** About what {@link #write} would take. It only reads counters. */
-    long bytes() {
+    public long bytes() {
         return rootBytes + (3L * Long.BYTES + Integer.BYTES) * tickets.size();
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));
         out.list(
                 byEnd,
@@ -139,7 +137,7 @@ final class Pins {
                         .i32(ticket.token()));
     }
 
-    void read(Reader in) {
+    public void read(Reader in) {
         for (int left = in.count(12); left > 0; left--) setRoot(in.string(), in.i64());
         for (int left = in.count(28); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64(), in.i32()));
     }

@@ -1,7 +1,19 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.shard.Effects.Kind;
+import io.driftwood.shard.access.BoundedAdd;
+import io.driftwood.shard.access.ChannelQueues;
+import io.driftwood.shard.access.ClaimTable;
+import io.driftwood.shard.access.Effects;
+import io.driftwood.shard.access.Effects.Kind;
+import io.driftwood.shard.access.Lock;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.NamedRoots;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;

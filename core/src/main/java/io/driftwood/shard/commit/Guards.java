@@ -1,6 +1,15 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.ChannelQueues;
+import io.driftwood.shard.access.Lock;
+import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.NamedRoots;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -11,7 +20,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the guards of a commit, and the same operations in a batch. */
-final class Guards {
+public final class Guards {
     private final Heap heap;
     private final Mutator mutator;
     private final LockTable locks;
@@ -25,7 +34,7 @@ final class Guards {
     private int longField;
 
     /** @param references reads a reference. In a batch that may be a name */
-    Guards(ShardParts parts, ToLongFunction<Reader> references) {
+    public Guards(ShardParts parts, ToLongFunction<Reader> references) {
         this.heap = parts.heap();
         this.mutator = parts.mutator();
         this.locks = parts.locks();
@@ -50,7 +59,7 @@ final class Guards {
     }
 
     /** Reads the guard's operands. False is a conflict, which is too common to be thrown: unwinding takes microseconds. */
-    boolean holds(Op op, Reader in, int program) {
+    public boolean holds(Op op, Reader in, int program) {
         longField = LockTable.NO_LONG;
         if (op == Op.EXPECT_ROOT) {
             String name = NamedRoots.readName(in);

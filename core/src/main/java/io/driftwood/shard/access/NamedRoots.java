@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +10,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Utf8;
 
 /** What a request may do to the named roots. {@link Pins} keeps them. */
-final class NamedRoots {
+public final class NamedRoots {
     private final int shard;
     private final Pins pins;
     private final Peers peers;
@@ -18,7 +18,7 @@ final class NamedRoots {
     private final ClaimTable claims;
     private final SatbBarrier barrier;
 
-    NamedRoots(int shard, Pins pins, Peers peers, LockTable locks, ClaimTable claims, SatbBarrier barrier) {
+    public NamedRoots(int shard, Pins pins, Peers peers, LockTable locks, ClaimTable claims, SatbBarrier barrier) {
         this.shard = shard;
         this.pins = pins;
         this.peers = peers;
@@ -27,7 +27,7 @@ final class NamedRoots {
         this.barrier = barrier;
     }
 
-    static String readName(Reader in) {
+    public static String readName(Reader in) {
         byte[] name = in.bytes();
         if (name.length == 0) throw new RequestFailure("a root's name cannot be empty");
         if (name.length > Pins.MAX_NAME_BYTES) throw new RequestFailure(Limit.ROOT_NAME_BYTES.exceededBy(name.length));
@@ -35,32 +35,32 @@ final class NamedRoots {
     }
 
     /** What stands for the root among locks and claims. */
-    static long key(String name) {
+    public static long key(String name) {
         return Refs.claimOnRoot(name.getBytes(UTF_8));
     }
 
-    long get(String name) {
+    public long get(String name) {
         return pins.root(name);
     }
 
-    void checkKeptHere() {
+    public void checkKeptHere() {
         if (peers.rootShard() == 0) throw new RequestFailure(Outcome.BUSY);
         // Nobody would look for it here, so it could never be listed or removed.
         if (peers.rootShard() != shard) throw new RequestFailure("named roots are kept by shard " + peers.rootShard());
     }
 
-    void checkChangeable(String name, boolean ignoresClaims) {
+    public void checkChangeable(String name, boolean ignoresClaims) {
         locks.checkUnread(key(name));
         if (!ignoresClaims) claims.checkUnclaimed(key(name));
     }
 
-    void checkRoomFor(int more) {
+    public void checkRoomFor(int more) {
         if (more > 0 && pins.rootCount() + more > Pins.MAX_ROOTS)
             throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
     }
 
     /** Null removes the root. */
-    void set(String name, long ref) {
+    public void set(String name, long ref) {
         barrier.onUnpin(pins.root(name));
         pins.setRoot(name, ref);
     }

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static io.driftwood.wire.Invariants.check;
 
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * T2: which messages of the shard's channels are leased, and to whom. It is replicated, and keeps nothing alive: a leased
  * message is still linked in its channel. {@link ChannelQueues} gives the rules.
  */
-final class LeaseTable {
+public final class LeaseTable {
     /** The holder of a lease that has ended while a prepared transaction was acknowledging it. */
     static final int NOBODY = 0;
 
-    static final long NO_END = Long.MAX_VALUE;
+    public static final long NO_END = Long.MAX_VALUE;
 
     private static final int LEASE_BYTES = 4 * Long.BYTES + Integer.BYTES;
     private static final int CURSOR_BYTES = 2 * Long.BYTES;
@@ -38,8 +38,8 @@ final class LeaseTable {
      * @param previous the cell before it in the queue, or null. Cells link only forwards, and this spares an acknowledgement a search
      * @param endMs by the shard's clock
      */
-    record CellLease(long cell, long channel, long previous, int holder, long endMs) {
-        CellLease after(long newPrevious) {
+    public record CellLease(long cell, long channel, long previous, int holder, long endMs) {
+        public CellLease after(long newPrevious) {
             return new CellLease(cell, channel, newPrevious, holder, endMs);
         }
 
@@ -48,12 +48,11 @@ final class LeaseTable {
         }
     }
 
-    @Nullable
-    CellLease of(long cell) {
+    public @Nullable CellLease of(long cell) {
         return byCell.get(cell);
     }
 
-    int count() {
+    public int count() {
         return byCell.size();
     }
 
@@ -64,13 +63,13 @@ final class LeaseTable {
         return byCell.size() >= Limit.LEASED_MESSAGES_OF_ALL.max() ? Limit.LEASED_MESSAGES_OF_ALL : null;
     }
 
-    void add(CellLease lease) {
+    public void add(CellLease lease) {
         check(byCell.put(lease.cell(), lease) == null, "T2: a message has one lease at a time");
         if (lease.endMs() != NO_END) byEnd.add(lease);
         countByHolder.merge(lease.holder(), 1, Integer::sum);
     }
 
-    void remove(CellLease lease) {
+    public void remove(CellLease lease) {
         check(lease.equals(byCell.remove(lease.cell())), "T2: a lease ends once");
         byEnd.remove(lease);
         countByHolder.computeIfPresent(lease.holder(), (_, count) -> count == 1 ? null : count - 1);
@@ -85,8 +84,7 @@ final class LeaseTable {
         else cursors.put(channel, cell);
     }
 
-    @Nullable
-    CellLease nextToEnd() {
+    public @Nullable CellLease nextToEnd() {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
@@ -98,11 +96,11 @@ final class LeaseTable {
     }
 
     /** About what {@link #write} would take. It only reads counters. */
-    long bytes() {
+    public long bytes() {
         return (long) LEASE_BYTES * byCell.size() + (long) CURSOR_BYTES * cursors.size();
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.list(
                 byCell.values(),
                 (lease, to) -> to.i64(lease.cell())
@@ -113,7 +111,7 @@ final class LeaseTable {
         out.list(cursors.entrySet(), (cursor, to) -> to.i64(cursor.getKey()).i64(cursor.getValue()));
     }
 
-    void read(Reader in) {
+    public void read(Reader in) {
         for (int left = in.count(LEASE_BYTES); left > 0; left--)
             add(new CellLease(in.i64(), in.i64(), in.i64(), in.i32(), in.i64()));
         for (int left = in.count(CURSOR_BYTES); left > 0; left--) cursors.put(in.i64(), in.i64());

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static io.driftwood.wire.Invariants.check;
 import static java.util.Objects.requireNonNull;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * X5: the transactions that are prepared here and await their decisions, with their locks and their effects. Nobody
  * queues here: a request that meets a lock is refused, and told whose it is. It is replicated.
  */
-final class LockTable {
+public final class LockTable {
     /** In place of a long field: none of the object's. */
-    static final int NO_LONG = -1;
+    public static final int NO_LONG = -1;
 
     /** In place of a long field: every one of the object's. */
-    static final int ALL_LONGS = -2;
+    public static final int ALL_LONGS = -2;
 
     /** Effects of up to so much for each lock are bounded by the number of locks, so a few large ones can't keep them out. */
     private static final int SMALL_BYTES = 512;
@@ -74,22 +74,23 @@ final class LockTable {
         }
     }
 
-    static final class Prepared {
-        final TransactionId id;
-        final int home;
-        final int patienceMs;
-        final Effects effects;
+    public static final class Prepared {
+        public final TransactionId id;
+        public final int home;
+        public final int patienceMs;
+        public final Effects effects;
         private final List<Lock> locks;
 
         /** How much its effects will add to the heap. */
         private final long growthBytes;
 
         /** Not replicated: the term whose leader has seen it, and when that leader is to ask for its decision. */
-        long seenInTerm = -1;
+        public long seenInTerm = -1;
 
-        long inquireAtNs;
+        public long inquireAtNs;
 
-        Prepared(TransactionId id, int home, int patienceMs, List<Lock> locks, Effects effects, long growthBytes) {
+        public Prepared(
+                TransactionId id, int home, int patienceMs, List<Lock> locks, Effects effects, long growthBytes) {
             this.id = id;
             this.home = home;
             this.patienceMs = Math.min(patienceMs, Limit.PATIENCE_MS.max());
@@ -103,22 +104,22 @@ final class LockTable {
         }
     }
 
-    Collection<Prepared> prepared() {
+    public Collection<Prepared> prepared() {
         return prepared.values();
     }
 
     /** X5: the room that has been promised to prepared transactions, and that nothing else may take. */
-    long reservedBytes() {
+    public long reservedBytes() {
         return reservedBytes;
     }
 
     /** About what {@link #write} would take. It only reads counters. */
-    long bytes() {
+    public long bytes() {
         return effectBytes + 40L * count;
     }
 
     /** X7. What the object holds is not decided yet. The transaction may be committed, and its program told so. */
-    void checkReadable(long ref) {
+    public void checkReadable(long ref) {
         if (count == 0) return;
         Prepared writer = writers.get(ref);
         if (writer != null) throw locked(writer.id.rank(), ref);
@@ -129,17 +130,17 @@ final class LockTable {
         if (count > 0) readers.checkNone(ref, ref);
     }
 
-    boolean hasAdds() {
+    public boolean hasAdds() {
         return !escrows.isEmpty();
     }
 
     /** X10. As {@link #checkReadable}, for whoever would read or set a long, or {@link #ALL_LONGS}. */
-    void checkNoAdds(long ref, int field) {
+    public void checkNoAdds(long ref, int field) {
         if (hasAdds()) adders.checkNone(new LongField(ref, field), ref);
     }
 
     /** X10: every add comes here, whether it is to be prepared or made at once. */
-    void checkAdd(long ref, int field, long value, BoundedAdd add) {
+    public void checkAdd(long ref, int field, long value, BoundedAdd add) {
         Escrow escrow = emptyEscrow;
         if (count > 0) {
             longReaders.checkNone(new LongField(ref, ALL_LONGS), ref);
@@ -166,8 +167,7 @@ final class LockTable {
     }
 
     /** A transaction whose decision may yet change the object, or null. It is for operators, and may look at every lock. */
-    @Nullable
-    Prepared writerOf(long ref) {
+    public @Nullable Prepared writerOf(long ref) {
         if (!adders.ranks.containsKey(new LongField(ref, ALL_LONGS))) return writers.get(ref);
         return prepared.values().stream()
                 .filter(owner -> owner.effects.targets().anyMatch(target -> target == ref))
@@ -175,7 +175,7 @@ final class LockTable {
                 .orElseThrow();
     }
 
-    void checkRoomFor(Prepared owner) {
+    public void checkRoomFor(Prepared owner) {
         int locks = owner.locks.size();
         if (prepared.containsKey(owner.id)) throw new RequestFailure("that transaction is prepared already");
         // No wait would make room for these two.
@@ -191,7 +191,7 @@ final class LockTable {
     }
 
     /** Its locks have been checked against those that are held. */
-    void add(Prepared owner) {
+    public void add(Prepared owner) {
         check(prepared.put(owner.id, owner) == null, "X5: a transaction is prepared once");
         long rank = owner.id.rank();
         for (Lock lock : owner.locks) {
@@ -214,8 +214,7 @@ final class LockTable {
     }
 
     /** Lets go of a transaction's locks and its room, and returns it. Null if it has been decided already. */
-    @Nullable
-    Prepared release(TransactionId id) {
+    public @Nullable Prepared release(TransactionId id) {
         Prepared owner = prepared.remove(id);
         if (owner == null) return null;
         long rank = id.rank();
@@ -247,7 +246,7 @@ final class LockTable {
         reservedBytes += sign * owner.growthBytes;
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.i32(prepared.size());
         for (Prepared owner : prepared.values()) {
             owner.id.write(out);
@@ -271,7 +270,7 @@ final class LockTable {
         }
     }
 
-    void read(Reader in) {
+    public void read(Reader in) {
         for (int left = in.count(TransactionId.BYTES); left > 0; left--)
             add(new Prepared(
                     TransactionId.read(in),

@@ -1,10 +1,10 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.wire.Reader;
 
 /** The last three operands of an {@link Op#ADD_WITHIN}. A sum that does not fit in a long is outside any bounds. */
-record BoundedAdd(long delta, long least, long most) {
-    static BoundedAdd read(Reader in) {
+public record BoundedAdd(long delta, long least, long most) {
+    public static BoundedAdd read(Reader in) {
         return new BoundedAdd(in.i64(), in.i64(), in.i64());
     }
 

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
@@ -11,7 +11,7 @@ import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a request's results. Every reference goes out through here, so that each is among the program's roots (L2). */
-final class Results {
+public final class Results {
     private static final int MAX_BYTES = Limit.RESULT_BYTES.max();
 
     private final Heap heap;
@@ -24,12 +24,12 @@ final class Results {
     private @Nullable RequestFailure refusal;
     private int unrun;
 
-    Results(Heap heap) {
+    public Results(Heap heap) {
         this.heap = heap;
     }
 
     /** @param roots null on a follower, which keeps no client roots */
-    void beginFrame(
+    public void beginFrame(
             Writer reply,
             long frameNumber,
             @Nullable ClientRootSet roots,
@@ -44,44 +44,44 @@ final class Results {
         clientRoots = roots;
     }
 
-    void beginRequest() {
+    public void beginRequest() {
         requestAt = out.code(Outcome.OK).beginLength();
     }
 
     /** M2. Even a refusal takes room in a reply, so once that is used up, the rest of the frame is only counted. */
-    void checkRoomToRun() {
+    public void checkRoomToRun() {
         if (requestAt - 1 <= roomEnd) return;
         unrun++;
         throw new RequestFailure(Outcome.BUSY);
     }
 
     /** How many requests at the end of the frame were stopped by {@link #checkRoomToRun}. */
-    int unrun() {
+    public int unrun() {
         return unrun;
     }
 
-    void endRequest() {
+    public void endRequest() {
         out.endLength(requestAt);
     }
 
     /** Replaces what the request has written so far, and returns how many bytes that was. */
-    int fail(RequestFailure failure) {
+    public int fail(RequestFailure failure) {
         int wasted = out.length() - requestAt;
         out.truncate(requestAt - 1).code(failure.outcome).bytes(failure.detail);
         return wasted;
     }
 
     /** Whether so many more would be within {@link Limit#RESULT_BYTES}. */
-    boolean wouldFit(int bytes) {
+    public boolean wouldFit(int bytes) {
         return (long) out.length() - requestAt + bytes <= MAX_BYTES;
     }
 
     /** Whether so many more would be within the room that the reply has. */
-    boolean hasRoomFor(int bytes) {
+    public boolean hasRoomFor(int bytes) {
         return (long) out.length() + bytes <= roomEnd;
     }
 
-    void checkSize() {
+    public void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
             throw new RequestFailure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
         // One with no results always has room.
@@ -90,16 +90,16 @@ final class Results {
     }
 
     /** For what is not a reference that the program will hold. */
-    Writer plain() {
+    public Writer plain() {
         return out;
     }
 
-    void ref(long ref) {
+    public void ref(long ref) {
         out.i64(ref);
         if (clientRoots != null) clientRoots.add(ref, number);
     }
 
-    void image(int slot) {
+    public void image(int slot) {
         int at = out.length();
         heap.copyImage(slot, out);
         if (clientRoots == null) return;
@@ -109,19 +109,19 @@ final class Results {
         }
     }
 
-    void blob(int slot, int blob) {
+    public void blob(int slot, int blob) {
         int from = heap.blobOffset(slot, blob);
         int length = heap.blobOffset(slot, blob + 1) - from;
         heap.copy(slot, from, length, out.i32(length));
     }
 
-    void leased(RefWord blanks) {
+    public void leased(RefWord blanks) {
         blanks.write(out);
         if (clientRoots != null) clientRoots.add(blanks, number);
     }
 
     /** As {@link #checkSize} would after so many more, for a request that can't take back what it does. */
-    void checkRoomFor(int bytes) {
+    public void checkRoomFor(int bytes) {
         int at = out.reserve(bytes);
         checkSize();
         out.truncate(at);

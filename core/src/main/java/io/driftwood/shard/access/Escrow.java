@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 /**
  * X10: the prepared adds to one long, by O'Neil's escrow method. Each may yet commit or abort, in any order. So the field's

@@ -1,7 +1,10 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.gc.EdgeWriter;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.ChannelQueues;
+import io.driftwood.shard.access.Effects;
+import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Refs;
 import java.util.function.LongConsumer;
 

@@ -1,5 +1,8 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
+import io.driftwood.shard.access.Effects;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;

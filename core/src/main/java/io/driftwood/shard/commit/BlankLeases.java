@@ -1,7 +1,11 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.shard.access.Results;
+import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.SizeClasses;

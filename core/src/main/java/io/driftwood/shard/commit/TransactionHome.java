@@ -1,7 +1,8 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -18,7 +19,7 @@ import java.util.TreeMap;
  * program gathers the votes. The home votes last, in the entry that decides. And it is replicated, so nobody stays
  * blocked when a program dies.
  */
-final class TransactionHome {
+public final class TransactionHome {
     private final ShardCollector collector;
     private final Outbox outbox;
     /**
@@ -27,7 +28,7 @@ final class TransactionHome {
      */
     private final TreeMap<Integer, Long> abortedThrough = new TreeMap<>();
 
-    TransactionHome(ShardCollector collector, Outbox outbox) {
+    public TransactionHome(ShardCollector collector, Outbox outbox) {
         this.collector = collector;
         this.outbox = outbox;
     }
@@ -42,7 +43,7 @@ final class TransactionHome {
         }
     }
 
-    void commit(TransactionId id, int[] participants) {
+    public void commit(TransactionId id, int[] participants) {
         for (int participant : participants) outbox.addDecision(participant, id, DeliveryKind.COMMIT);
     }
 
@@ -50,7 +51,7 @@ final class TransactionHome {
      * X7. A commit is forgotten only when the participant has applied it. So if a late inquiry finds none, the abort that
      * answers it finds nothing prepared.
      */
-    void applyInquiry(InquireMessage inquiry) {
+    public void applyInquiry(InquireMessage inquiry) {
         int participant = inquiry.participant();
         for (TransactionId id : inquiry.transactions()) {
             if (outbox.hasDecision(participant, id) || !outbox.hasRoomForDecision(participant, 0)) continue;
@@ -60,15 +61,15 @@ final class TransactionHome {
     }
 
     /** G3: no write of theirs can land any more. */
-    void fenced(ExpiredPrograms fence) {
+    public void fenced(ExpiredPrograms fence) {
         abortedThrough.keySet().removeIf(fence::excludes);
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.list(abortedThrough.entrySet(), (last, to) -> to.i32(last.getKey()).i64(last.getValue()));
     }
 
-    void read(Reader in) {
+    public void read(Reader in) {
         for (int left = in.count(12); left > 0; left--) abortedThrough.put(in.i32(), in.i64());
     }
 }

@@ -1,17 +1,17 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 
 /** Ends a request with no effect. It is an ordinary outcome, so it has no stack trace. */
-final class RequestFailure extends RuntimeException {
+public final class RequestFailure extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    final Outcome outcome;
-    final byte[] detail;
+    public final Outcome outcome;
+    public final byte[] detail;
 
-    RequestFailure(Outcome outcome, long... refs) {
+    public RequestFailure(Outcome outcome, long... refs) {
         super(null, null, false, false);
         this.outcome = outcome;
         Writer out = new Writer(8 * refs.length);
@@ -19,18 +19,18 @@ final class RequestFailure extends RuntimeException {
         this.detail = out.toArray();
     }
 
-    RequestFailure(String badArgument) {
+    public RequestFailure(String badArgument) {
         this(Outcome.BAD_ARGUMENT, badArgument);
     }
 
-    RequestFailure(Outcome outcome, String why) {
+    public RequestFailure(Outcome outcome, String why) {
         super(why, null, false, false);
         this.outcome = outcome;
         this.detail = new Writer().string(why).toArray();
     }
 
     /** For a limit that time may cure, so that the request is worth trying again. */
-    static RequestFailure busy(Limit limit) {
+    public static RequestFailure busy(Limit limit) {
         return new RequestFailure(Outcome.BUSY, limit.reached());
     }
 }

@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static io.driftwood.wire.Invariants.check;
 

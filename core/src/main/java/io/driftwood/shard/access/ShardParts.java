@@ -1,10 +1,10 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 
 /** The parts of a shard's replicated state that a commit checks and changes. */
-record ShardParts(
+public record ShardParts(
         Heap heap,
         ShardCollector collector,
         Mutator mutator,

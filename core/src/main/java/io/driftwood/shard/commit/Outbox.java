@@ -1,4 +1,4 @@
-package io.driftwood.shard;
+package io.driftwood.shard.commit;
 
 import static io.driftwood.wire.Invariants.check;
 
@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * X1 to X3, a transactional outbox: what transactions have committed here and other shards have yet to apply. It is
- * replicated, and {@link DeliverySender} empties it. Each reference in it is a pin, so to the collector an object that
+ * replicated, and {@code DeliverySender} empties it. Each reference in it is a pin, so to the collector an object that
  * is on its way is at rest here, as in a migration (T4).
  */
-final class Outbox {
+public final class Outbox {
     /** What comes before the image in an object's delivery. */
     static final int OBJECT_HEAD_BYTES = 1 + Long.BYTES;
 
@@ -50,13 +50,13 @@ final class Outbox {
     /** Not replicated: told of each queue that has grown. */
     private @Nullable Listener listener;
 
-    interface Listener {
+    public interface Listener {
         void added(Queue queue, boolean isDecision);
     }
 
     /** The deliveries for one shard, back to back. A position counts all the bytes that it has ever had. */
-    static final class Queue {
-        final int destination;
+    public static final class Queue {
+        public final int destination;
         private long start;
         private Writer deliveries = new Writer(0);
         private Set<TransactionId> decided = new HashSet<>();
@@ -66,35 +66,35 @@ final class Outbox {
             this.destination = destination;
         }
 
-        long start() {
+        public long start() {
             return start;
         }
 
-        long end() {
+        public long end() {
             return start + deliveries.length();
         }
 
         /** Points the reader at all that follows the position, which must be where a delivery begins. */
-        Reader from(long position, Reader into) {
+        public Reader from(long position, Reader into) {
             check(position >= start && position <= end(), "a position is in its queue");
             return into.wrap(deliveries.array(), (int) (position - start), (int) (end() - position));
         }
     }
 
-    Outbox(ShardCollector collector) {
+    public Outbox(ShardCollector collector) {
         this.collector = collector;
         this.endTransit = collector.barrier()::onEndOfTransit;
     }
 
-    void listen(@Nullable Listener leader) {
+    public void listen(@Nullable Listener leader) {
         listener = leader;
     }
 
-    Collection<Queue> queues() {
+    public Collection<Queue> queues() {
         return queues;
     }
 
-    int bytes() {
+    public int bytes() {
         return bytes;
     }
 
@@ -183,7 +183,7 @@ final class Outbox {
     }
 
     /** X3: the destination has applied all that comes before the position. */
-    void drop(int destination, long position) {
+    public void drop(int destination, long position) {
         Queue queue = queue(destination);
         if (position <= queue.start) return;
         check(position <= queue.end(), "X3: only what was sent is acknowledged");
@@ -216,14 +216,14 @@ final class Outbox {
     }
 
     /** Gives each delivery of one kind, from just after its kind. */
-    static void forEach(DeliveryKind kind, Queue queue, Consumer<Reader> delivery) {
+    public static void forEach(DeliveryKind kind, Queue queue, Consumer<Reader> delivery) {
         for (Reader all = queue.from(queue.start, new Reader()); all.hasMore(); DeliveryKind.skip(all)) {
             Reader one = new Reader().wrap(all.array(), all.position(), all.remaining());
             if (DeliveryKind.read(one) == kind) delivery.accept(one);
         }
     }
 
-    void forEachPin(LongConsumer pin) {
+    public void forEachPin(LongConsumer pin) {
         for (Queue queue : queues) {
             for (queue.from(queue.start, in); in.hasMore(); ) {
                 if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, pin);
@@ -236,7 +236,7 @@ final class Outbox {
      * Points the reader at the image of an object that is on its way, and says whether one was found. Members may differ
      * in what they find, so no logged request may depend on it.
      */
-    boolean find(long ref, Reader image) {
+    public boolean find(long ref, Reader image) {
         if (bytes == 0 || index[hash(ref)] != ref) return false;
         Queue queue = byDestination.get(Refs.shard(ref));
         long position = index[hash(ref) + 1];
@@ -249,13 +249,13 @@ final class Outbox {
         return 2 * (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS));
     }
 
-    void write(Writer out) {
+    public void write(Writer out) {
         out.list(
                 queues,
                 (queue, to) -> to.u16(queue.destination).i64(queue.start).bytes(queue.deliveries.toArray()));
     }
 
-    void read(Reader from) {
+    public void read(Reader from) {
         for (int left = from.count(14); left > 0; left--) {
             Queue queue = queue(from.u16());
             queue.start = from.i64();

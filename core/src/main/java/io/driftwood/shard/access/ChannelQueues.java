@@ -1,10 +1,10 @@
-package io.driftwood.shard;
+package io.driftwood.shard.access;
 
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.heap.Heap;
-import io.driftwood.shard.LeaseTable.CellLease;
+import io.driftwood.shard.access.LeaseTable.CellLease;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only this class can touch the queue. Its cells and messages have types of the runtime's, which makes every other
  * operation refuse them, however it came by their references.
  */
-final class ChannelQueues {
+public final class ChannelQueues {
     // A channel's references, and its longs. The length counts only the messages that have no lease.
     private static final int FIRST = 0;
     private static final int LAST = 1;
@@ -54,29 +54,29 @@ final class ChannelQueues {
     private static final int WORK_BYTES_PER_LEASE = 256;
     private static final int LEASES_ENDED_PER_ENTRY = 256;
 
-    final LeaseTable leases = new LeaseTable();
+    public final LeaseTable leases = new LeaseTable();
     private final Heap heap;
     private final Mutator mutator;
     private final LockTable locks;
 
-    ChannelQueues(Heap heap, Mutator mutator, LockTable locks) {
+    public ChannelQueues(Heap heap, Mutator mutator, LockTable locks) {
         this.heap = heap;
         this.mutator = mutator;
         this.locks = locks;
     }
 
-    void open(long blank, int capacity) {
+    public void open(long blank, int capacity) {
         if (capacity <= 0) throw new RequestFailure("a channel's capacity must be positive");
         mutator.setLong(mutator.fill(blank, ObjectLayout.CHANNEL, 2, 2), CAPACITY, capacity);
     }
 
-    void send(long ref, long message) {
+    public void send(long ref, long message) {
         checkSend(ref, 0);
         commitSend(ref, cellFor(message));
     }
 
     /** @param earlier how many messages the same request is to add to this channel first */
-    void checkSend(long ref, int earlier) {
+    public void checkSend(long ref, int earlier) {
         int channel = channel(ref);
         // X7: senders wait for a prepared send, or the queue's order could differ from that of the commits.
         locks.checkReadable(ref);
@@ -87,12 +87,12 @@ final class ChannelQueues {
     }
 
     /** Makes a cell for a message, which is in no channel yet. */
-    long cellFor(long message) {
+    public long cellFor(long message) {
         return cellFor(mutator.movable(message), 0);
     }
 
     /** Ends a send that has been checked. */
-    void commitSend(long ref, long cell) {
+    public void commitSend(long ref, long cell) {
         if (!isSwept(ref) && !isSwept(heap.getRef(Refs.slot(ref), LAST))) link(Refs.slot(ref), cell);
     }
 
@@ -106,7 +106,7 @@ final class ChannelQueues {
     }
 
     /** For rebuilding a channel from stored data: adds a message that has had so many leases, even past the capacity. */
-    void append(long ref, long message, int attempts) {
+    public void append(long ref, long message, int attempts) {
         link(channel(ref), cellFor(mutator.movable(message), attempts));
     }
 
@@ -130,7 +130,7 @@ final class ChannelQueues {
      *
      * @param endMs by the shard's clock, or {@link LeaseTable#NO_END}
      */
-    void lease(long ref, int most, int holder, long endMs, Results results) {
+    public void lease(long ref, int most, int holder, long endMs, Results results) {
         int channel = channel(ref);
         // X7: a prepared send may have been committed, and its program told so. Then the channel is not empty.
         if (heap.getLong(channel, LENGTH) == 0) locks.checkReadable(ref);
@@ -175,19 +175,19 @@ final class ChannelQueues {
         Bytes.putI64(out.array(), at, ObjectLayout.withType(heap.header(body), typeOfMessageIn(cell)));
     }
 
-    CellLease expectLease(long ref, long cell, int attempt, int program) {
+    public CellLease expectLease(long ref, long cell, int attempt, int program) {
         channel(ref);
         CellLease lease = heldLease(cell, attempt, program);
         if (lease == null || lease.channel() != ref) throw new RequestFailure(Outcome.LEASE_ENDED);
         return lease;
     }
 
-    void acknowledge(long ref, long cell, int attempt, int program) {
+    public void acknowledge(long ref, long cell, int attempt, int program) {
         checkAcknowledgement(ref, cell, attempt, program);
         decideAcknowledgement(cell, true);
     }
 
-    void checkAcknowledgement(long ref, long cell, int attempt, int program) {
+    public void checkAcknowledgement(long ref, long cell, int attempt, int program) {
         CellLease lease = expectLease(ref, cell, attempt, program);
         locks.checkReadable(cell);
         checkNotSwept(cell);
@@ -195,7 +195,7 @@ final class ChannelQueues {
     }
 
     /** Ends an acknowledgement that has been checked. If it was prepared, its lock has just been released. */
-    void decideAcknowledgement(long cell, boolean commits) {
+    public void decideAcknowledgement(long cell, boolean commits) {
         CellLease lease = requireNonNull(leases.of(cell), "T2: a lease outlasts its lock");
         boolean isWhole = !isSwept(lease.channel()) && !isSwept(cell) && !isSwept(lease.previous());
         if (commits && isWhole) unlink(lease);
@@ -204,7 +204,7 @@ final class ChannelQueues {
     }
 
     /** It does nothing if that lease has ended already. */
-    void release(long cell, int attempt, int program) {
+    public void release(long cell, int attempt, int program) {
         CellLease lease = heldLease(cell, attempt, program);
         if (lease != null) end(lease);
     }
@@ -245,12 +245,12 @@ final class ChannelQueues {
     }
 
     /** Between requests, as are the next two. */
-    void fenced(ExpiredPrograms fence) {
+    public void fenced(ExpiredPrograms fence) {
         for (CellLease lease : leases.heldByAnyOf(fence)) end(lease);
         mutator.finish();
     }
 
-    void endLeasesDueBy(long clockMs) {
+    public void endLeasesDueBy(long clockMs) {
         for (int i = 0; i < LEASES_ENDED_PER_ENTRY; i++) {
             CellLease lease = leases.nextToEnd();
             if (lease == null || lease.endMs() >= clockMs) break;
@@ -260,17 +260,17 @@ final class ChannelQueues {
     }
 
     /** The image that programs are shown: the longs without the references. */
-    void writePublicImage(int channel, Writer out) {
+    public void writePublicImage(int channel, Writer out) {
         out.i64(ObjectLayout.header(ObjectLayout.CHANNEL, 0, 2, 0));
         out.i64(heap.getLong(channel, LENGTH)).i64(heap.getLong(channel, CAPACITY));
     }
 
-    int typeOfMessageIn(int cell) {
+    public int typeOfMessageIn(int cell) {
         return (int) heap.getLong(cell, STAMP);
     }
 
     /** Whether there is anything to wait for: true only of a channel with no message to lease. */
-    boolean isEmpty(long ref) {
+    public boolean isEmpty(long ref) {
         int slot = Refs.slot(ref);
         return heap.contains(ref) && heap.type(slot) == ObjectLayout.CHANNEL && heap.getLong(slot, LENGTH) == 0;
     }
