@@ -22,7 +22,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
@@ -92,7 +92,7 @@ class BudgetTest {
     void norDoTheRepeatsOfOtherShards(MessageType type) {
         Writer body = new Writer();
         if (type == MessageType.MOVE) new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.DROP, 0).write(body);
-        else new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(body);
+        else body = CommitRequests.decision(DeliveryKind.ABORT, 1);
         for (int i = 0; i < 20_000; i++) rig.leader.fromNode(type, rig.otherShard, Reader.of(body.toArray()));
         assertTrue(usage(Use.READS).bytes() < usage(Use.READS).limitBytes() / 8, usage(Use.READS)::toString);
 
@@ -107,8 +107,7 @@ class BudgetTest {
     void butAFewMayWaitHoweverSmallTheShare() {
         try (Rig small =
                 new Rig(LIMIT_BYTES, CollectorSettings.DEFAULT, new MemoryBudget(MemoryBudget.DEFAULT_BYTES >> 15))) {
-            Writer body = new Writer();
-            new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(body);
+            Writer body = CommitRequests.decision(DeliveryKind.ABORT, 1);
             for (int i = 0; i < 3; i++)
                 small.leader.fromNode(MessageType.DELIVER, small.otherShard, Reader.of(body.toArray()));
             small.settle();
