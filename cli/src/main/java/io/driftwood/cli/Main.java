@@ -52,6 +52,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
             SalvageCommand.class,
+            BackupCommand.class,
             RestoreCommand.class,
             ConvertCommand.class,
             SimulateCommand.class,

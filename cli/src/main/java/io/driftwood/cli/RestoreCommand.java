@@ -2,6 +2,7 @@ package io.driftwood.cli;
 
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.server.BackupFiles;
 import io.driftwood.server.Restore;
 import io.driftwood.transport.Address;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -21,7 +23,7 @@ final class RestoreCommand implements Runnable {
             names = "--from",
             required = true,
             paramLabel = "DIR",
-            description = "Holds a copy of every node's data directory. It is only read.")
+            description = "What `backup` made, or a copy of every stopped node's data directory. It is only read.")
     private Path from = Path.of("");
 
     @Option(
@@ -48,10 +50,24 @@ final class RestoreCommand implements Runnable {
             description = "You vouch that every node had ended, though some did not stop cleanly.")
     private boolean allowsKilled;
 
+    @Mixin
+    private RestoreLayout layout = new RestoreLayout();
+
     @Override
     public void run() {
-        if ((to == null) != (name == null)) throw new CommandException("--to and --cluster go together");
         try {
+            var backup = new BackupFiles(from);
+            if (backup.exists() || layout.isOfOneNode()) {
+                if (allowsKilled || !without.isEmpty())
+                    throw new CommandException("--without and --allow-killed are only for copies of data directories");
+                layout.restore(backup, name, to);
+                return;
+            }
+            if (layout.isGiven())
+                throw new CommandException(
+                        from
+                                + " was not made by `driftwood backup`. Copies of data directories go back to the same addresses");
+            if ((to == null) != (name == null)) throw new CommandException("--to and --cluster go together");
             var restore = new Restore(
                     from, allowsKilled, without.stream().map(Address::toString).collect(Collectors.toSet()));
             if (to == null || name == null) {

@@ -4,6 +4,7 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.server.disk.DataDirectories;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Reader;

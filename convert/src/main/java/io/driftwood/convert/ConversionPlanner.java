@@ -8,6 +8,7 @@ import io.driftwood.convert.Survey.FormerMap;
 import io.driftwood.convert.Survey.OfDirectory;
 import io.driftwood.convert.Survey.OfShard;
 import io.driftwood.convert.Survey.Position;
+import io.driftwood.founding.FoundingDisk;
 import io.driftwood.founding.FoundingPlan;
 import io.driftwood.founding.ShardCopy;
 import io.driftwood.node.NodeSettings;
@@ -139,7 +140,7 @@ final class ConversionPlanner {
                     "a cluster of that release had no name, and now needs one. Give it with --cluster");
         NodeSettings.checkClusterName(name);
         List<ShardCopy> sources = new ArrayList<>();
-        choices.forEach((shard, choice) -> sources.add(new ShardCopy(shard, choice.node(), NewFiles.POSITION)));
+        choices.forEach((shard, choice) -> sources.add(new ShardCopy(shard, choice.node(), FoundingDisk.POSITION)));
         FoundingPlan founding = FoundingPlan.draw(
                 name, map.withAncestry(ancestry()), absent, sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random);
         LooseEnds looseEnds = LooseEnds.of(choices.values().stream()

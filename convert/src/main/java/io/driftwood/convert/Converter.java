@@ -3,6 +3,7 @@ package io.driftwood.convert;
 import io.driftwood.convert.ConversionPlan.Chosen;
 import io.driftwood.convert.ConversionPlan.Share;
 import io.driftwood.convert.LooseEnds.Take;
+import io.driftwood.server.NewFiles;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.storage.FileFormat;
@@ -190,7 +191,8 @@ public final class Converter implements AutoCloseable {
             if (loader == null) loader = new DescriptionLoader(plan, left.element(), frame);
             if (!loader.load(frame)) return;
             try (var builder = loader.builder) {
-                files.add(loader.shard, builder.finish());
+                var state = builder.finish();
+                files.add(loader.shard, out -> state.writeChunk(out, NewFiles.CHUNK_BYTES));
             }
             loader = null;
             left.remove();

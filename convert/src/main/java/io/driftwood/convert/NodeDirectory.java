@@ -3,6 +3,7 @@ package io.driftwood.convert;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DirectoryLock;
 import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.storage.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;

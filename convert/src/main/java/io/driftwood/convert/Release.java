@@ -1,5 +1,6 @@
 package io.driftwood.convert;
 
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import java.io.ByteArrayOutputStream;

@@ -2,6 +2,7 @@ package io.driftwood.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.driftwood.server.disk.FileTrees;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URISyntaxException;

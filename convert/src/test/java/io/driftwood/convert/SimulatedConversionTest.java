@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.server.disk.DirectoryFormat;
+import io.driftwood.server.disk.FileTrees;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.FileFormat;

@@ -59,6 +59,13 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         return word.matches("\\d{1,10}") && Long.parseLong(word) <= Integer.MAX_VALUE ? Integer.parseInt(word) : -1;
     }
 
+    /** Whether it is for this node's member of the shard that its first word names. */
+    public boolean isForShard() {
+        return command == AdminCommand.REFERRERS
+                || command == AdminCommand.OBJECT
+                || (command == AdminCommand.BACKUP && !arguments.isEmpty());
+    }
+
     public boolean isForced() {
         return argument(1).equals("force");
     }

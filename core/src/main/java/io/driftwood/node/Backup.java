@@ -168,10 +168,7 @@ public final class Backup {
      * left of it.
      */
     public FoundingPlan restoreAs(String name, RandomGenerator random) {
-        NodeSettings.checkClusterName(name);
-        if (name.equals(name()))
-            throw new IllegalArgumentException(
-                    "a restored cluster needs a name that none has had, and '" + name + "' is that of the backup");
+        NodeSettings.checkRestoredName(name, name());
         List<ShardCopy> found = new ArrayList<>();
         byNode.forEach((node, copy) -> copy.logs().forEach((group, log) -> {
             if (!map.hasGivenUp(group))

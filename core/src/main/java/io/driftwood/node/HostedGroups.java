@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.backup.BackupSource;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Placements;
 import io.driftwood.directory.coordinator.Coordinator;
@@ -36,6 +37,7 @@ final class HostedGroups {
     private static final long SHED_WAIT_NS = 30_000_000_000L;
 
     final Replication replication;
+    final BackupSource backups;
 
     private final LoopContext self;
     private final int node;
@@ -60,6 +62,7 @@ final class HostedGroups {
                         ? new DirectoryMember(group, Objects.requireNonNull(directory))
                         : new Shard(group, context),
                 settings.replication());
+        backups = new BackupSource(replication, self.loop());
         replication.awaitWitnesses(group -> group != Refs.DIRECTORY); // Until the coordinator answers.
         for (GroupLog stored : self.storage().groups()) {
             // Another of the node's logs has a later copy.

@@ -140,7 +140,9 @@ final class NodeLoop implements LoopView {
             }
             case ASK -> {
                 AdminRequest request = AdminRequest.admit(from, AskMessage.read(body));
-                if (request != null) handleShardQuery(request);
+                if (request != null && request.command() == AdminCommand.BACKUP && groups != null)
+                    groups.backups.handle(request);
+                else if (request != null) handleShardQuery(request);
             }
             case SHARD_MARK,
                     SHARD_MARK_ACK,

@@ -48,6 +48,14 @@ public record NodeSettings(
                     "a cluster's name has up to 64 letters, digits, dots, dashes and underscores");
     }
 
+    /** F4: a node with an empty disk must not join what may be left of the cluster that a backup is of. */
+    public static void checkRestoredName(String name, String former) {
+        checkClusterName(name);
+        if (name.equals(former))
+            throw new IllegalArgumentException(
+                    "a restored cluster needs a name that none has had, and '" + name + "' is that of the backup");
+    }
+
     public static NodeSettings of(
             String cluster, String address, String host, List<String> seeds, long memoryLimitBytes) {
         return new NodeSettings(

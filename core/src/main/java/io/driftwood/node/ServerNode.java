@@ -209,8 +209,7 @@ public final class ServerNode implements Actor {
             case ASK -> {
                 AskMessage ask = AskMessage.read(new Reader().wrap(body.array(), body.position(), body.remaining()));
                 AdminRequest request = isMeantForUs(ask) ? AdminRequest.admit(from, ask) : null;
-                if (request != null
-                        && (request.command() == AdminCommand.REFERRERS || request.command() == AdminCommand.OBJECT))
+                if (request != null && request.isForShard())
                     self.loops.handle(type, Math.clamp(request.number(), 0, Character.MAX_VALUE), from, body);
                 else if (request != null) handleAdmin(request, coordinator);
             }
@@ -241,6 +240,8 @@ public final class ServerNode implements Actor {
                 || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))
             request.answer(localStatus()::write);
         else if (gate != null) request.refuse(CopyGate.WHY);
+        else if (coordinator != null && request.command() == AdminCommand.BACKUP)
+            coordinator.confirmMap(map -> request.answer(out -> map.write(out.string(self.settings.cluster()))));
         else if (coordinator != null) coordinator.handle(request);
         else if (needsNoCoordinator && !self.identity().isNone() && !membership.heartbeats.isInTouch())
             membership.leaderlessAdmin.handle(request);

@@ -392,6 +392,11 @@ public final class Shard implements StateMachine {
         return state.outbox.bytes();
     }
 
+    /** How many it has applied, over its whole life. */
+    public long entries() {
+        return state.entries;
+    }
+
     /** The same on members that have applied the same entries. */
     public long digest() {
         Writer all = new Writer();

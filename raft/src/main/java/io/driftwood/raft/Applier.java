@@ -107,6 +107,7 @@ final class Applier {
         if (log.isEmpty() || isUnloaded || isApplying() || checkpointer.isFarBehind()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
+        if (!isMidEntry && checkpointer.wantsCutAt(appliedIndex)) checkpointer.takeCut(target, appliedIndex);
         if (leads || async == null) return apply();
         applyOffloaded(async, target);
         return false;
@@ -208,6 +209,7 @@ final class Applier {
         long index = appliedIndex;
         awaitsDisk = false;
         for (; index < log.commitIndex(); index++) {
+            if (index > appliedIndex && checkpointer.wantsCutAt(index)) break;
             if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
             if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;
             Reader entry = cursor.get(index + 1, log.commitIndex());

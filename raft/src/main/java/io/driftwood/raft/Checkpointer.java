@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.DiskBudget;
@@ -9,6 +10,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one member's log bounded: writes checkpoints between turns, and lets go of the entries that they cover. */
@@ -32,11 +34,22 @@ final class Checkpointer {
 
     private static final int MAX_REPEAT_BYTES = 32 << 20;
 
+    /** K2. Whoever wants a checkpoint of the state at a cut. */
+    interface CutListener {
+        boolean wants(long index);
+
+        void begun(long index);
+
+        /** The checkpoint that was under way is over, whatever it was for. It is null if it failed or was given up. */
+        void ended(@Nullable StoredCheckpoint checkpoint);
+    }
+
     private final RaftContext context;
     private final RaftLog log;
     private @Nullable CheckpointWriter writer;
     private StateMachine.@Nullable Checkpoint source;
     private @Nullable Repeat repeating;
+    private @Nullable CutListener cuts;
     private final long firstAtNs;
     private boolean hasBegunOne;
     private boolean wasRehearsal;
@@ -141,16 +154,7 @@ final class Checkpointer {
                 && context.nowNs() >= retryAtNs
                 && budget.mayBeginCheckpoint(nextBytes(machine))
                 && (!takesTurns || context.checkpoints().claim(this))) {
-            writer = log.beginCheckpoint(log.positionAt(appliedIndex));
-            writer.expect(nextBytes(machine));
-            source = machine.beginCheckpoint();
-            beganAtBytes = machine.sizeBytes() + machine.unlimitedBytes();
-            isWanted = false;
-            firstBehindNs = 0;
-            lastBehindNs = 0;
-            hasBegunOne = true;
-            wasRehearsal = isRehearsal;
-            spread = context.random().nextDouble(1, 1.25);
+            begin(machine, appliedIndex, isRehearsal);
         }
         if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();
         // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
@@ -161,6 +165,42 @@ final class Checkpointer {
                 || context.storage().logDamage() != null;
         if (squeezed && isUrgent) forFollowers = from;
         log.release(Math.min(from, Math.min(spare, forFollowers)));
+    }
+
+    private void begin(StateMachine machine, long appliedIndex, boolean isRehearsal) {
+        writer = log.beginCheckpoint(log.positionAt(appliedIndex));
+        writer.expect(nextBytes(machine));
+        source = machine.beginCheckpoint();
+        beganAtBytes = machine.sizeBytes() + machine.unlimitedBytes();
+        isWanted = false;
+        firstBehindNs = 0;
+        lastBehindNs = 0;
+        hasBegunOne = true;
+        wasRehearsal = isRehearsal;
+        spread = context.random().nextDouble(1, 1.25);
+    }
+
+    void listenForCuts(CutListener listener) {
+        cuts = listener;
+    }
+
+    /** Whether applying must stop after this entry, for {@link #takeCut}. */
+    boolean wantsCutAt(long index) {
+        return cuts != null
+                && index > log.baseIndex()
+                && EntryTag.kind(log.tagAt(index)) == EntryTag.CUT
+                && cuts.wants(index);
+    }
+
+    /** It takes the place of any that is under way, and can't wait for its turn. */
+    void takeCut(StateMachine machine, long appliedIndex) {
+        CutListener listener = Objects.requireNonNull(cuts);
+        if (writer != null) abandon();
+        listener.begun(appliedIndex);
+        DiskBudget budget = context.storage().budget();
+        if (budget.mayBeginCheckpoint(nextBytes(machine))
+                && (!budget.isTight() || context.checkpoints().claim(this))) begin(machine, appliedIndex, false);
+        else listener.ended(null);
     }
 
     /**
@@ -261,6 +301,7 @@ final class Checkpointer {
     private void finished(@Nullable StoredCheckpoint checkpoint) {
         writer = null;
         context.checkpoints().release(this);
+        if (cuts != null) cuts.ended(checkpoint);
         if (checkpoint == null) {
             retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
             return;
@@ -277,6 +318,7 @@ final class Checkpointer {
     /** It leaves the machine alone, which may be on the other thread. Closing the machine ends its side of a checkpoint. */
     void close() {
         if (writer != null) writer.abandon();
+        if (cuts != null) cuts.ended(null);
         context.checkpoints().release(this);
         source = null;
         writer = null;

@@ -6,6 +6,7 @@ import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Lineage;
 import io.driftwood.raft.log.EntryTag;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.AppendOkMessage;
 import io.driftwood.raft.message.AppendRejectedMessage;
@@ -22,6 +23,7 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class Leader implements Role {
     private final long term;
     private final ReadIndex readIndex;
     private final Reconfigurer reconfigurer;
+    private final WriteHold hold;
     private final long firstIndex;
 
     /** The position in the node's storage that makes this term durable. */
@@ -88,6 +91,7 @@ final class Leader implements Role {
         muteNs = context.nowNs();
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
+        hold = new WriteHold(context.clock());
         if (recovered != null) change(recovered);
         else if (log.lastIndex() == 1 && context.marksFoundings().getAsBoolean()) markFounding();
         else trackMembers(other -> peer.likelyLastIndex(other) + 1);
@@ -143,6 +147,7 @@ final class Leader implements Role {
         int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
         return serving != null
                 && transferee == null
+                && !hold.isHolding()
                 && (log.lastIndex() - log.commitIndex() < window || isSlowToCommit())
                 && member.applier().isKeepingUp()
                 && context.storage().hasRoom();
@@ -164,7 +169,27 @@ final class Leader implements Role {
         if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
         spacing.sent(context.nowNs(), readIndex.spacingNs());
         check(log.term() == term, "a leader appends only in its own term");
+        if (kind == EntryTag.COMMAND) hold.wrote();
         consensus.propose(EntryTag.of(kind, log.lastIndex() + 1 - log.commitIndex()), bytes, length);
+    }
+
+    /** See {@link Replication#cut}. */
+    @Nullable
+    LogPosition cut(long token, long holdNs) {
+        if (hold.cutFor(token) == null
+                && serving != null
+                && transferee == null
+                && context.storage().hasRoom()) {
+            append(EntryTag.CUT, NOTHING, 0);
+            hold.begin(token, log.positionAt(log.lastIndex()), holdNs);
+        }
+        return hold.cutFor(token);
+    }
+
+    /** K1. A successor may have committed more, unless a majority still follows this leader now. */
+    void release(long token, Consumer<Boolean> stoodStill) {
+        if (hold.release(token)) confirm(() -> stoodStill.accept(true));
+        else stoodStill.accept(false);
     }
 
     void confirm(Runnable task) {
@@ -290,6 +315,7 @@ final class Leader implements Role {
         consensus.durable(log.durableIndex());
         // The state machine's own end of turn has passed, so what is applied here needs another.
         boolean more = apply() || member.applier().appliedIndex() != appliedIndex;
+        more |= hold.endIfDue();
         if (unsealedIndex != 0 && log.commitIndex() >= unsealedIndex && transferee == null) {
             // Its lag tells a later full-restart recovery that the members which the configuration dropped need not be
             // waited for (R4).

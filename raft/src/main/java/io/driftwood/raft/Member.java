@@ -491,6 +491,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         return role instanceof Leader;
     }
 
+    @Nullable
+    Leader asLeader() {
+        return role instanceof Leader leader ? leader : null;
+    }
+
     boolean isVoter() {
         return shared.isVoter();
     }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -354,6 +355,37 @@ public final class Replication {
     public void transferLeaderships() {
         avoidsLeading = true;
         members.forEach(Member::avoidLeading);
+    }
+
+    /** K2. Has the member here write a checkpoint at its group's next cut, in place of any that was expected before. Null if there is no member. */
+    public @Nullable CutCopy expectCut(int group) {
+        Member member = byGroup.get(group);
+        return member == null
+                ? null
+                : new CutCopy(member.log(), member.applier(), context.storage().budget());
+    }
+
+    /**
+     * K1. Logs a cut, and proposes nothing after it until it is released, or for so long. A repeat of the token gives the same cut.
+     *
+     * @return null if this node does not lead the group, or can log nothing now
+     */
+    public @Nullable LogPosition cut(int group, long token, long holdNs) {
+        Leader leader = leaderOf(group);
+        context.clock().look();
+        return leader == null ? null : leader.cut(token, holdNs);
+    }
+
+    /** Tells whether the group is sure to have committed no write after that cut, up to this call. A deposed leader may never tell. */
+    public void release(int group, long token, Consumer<Boolean> stoodStill) {
+        Leader leader = leaderOf(group);
+        if (leader == null) stoodStill.accept(false);
+        else leader.release(token, stoodStill);
+    }
+
+    private @Nullable Leader leaderOf(int group) {
+        Member member = byGroup.get(group);
+        return member == null ? null : member.asLeader();
     }
 
     public boolean leadsAny() {

@@ -1,6 +1,5 @@
 package io.driftwood.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,10 +8,10 @@ import io.driftwood.node.Backup;
 import io.driftwood.node.DirectoryCopy;
 import io.driftwood.platform.StillLoop;
 import io.driftwood.server.disk.DataDirectories;
-import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
+import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
 import java.io.ByteArrayInputStream;
@@ -24,17 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 
-/** Makes the data directories of a new cluster from a backup, which it only reads. See journal/restoring.md. */
+/** Makes the data directories of a new cluster from copies of a stopped cluster's, which it only reads. See journal/restoring.md. */
 public final class Restore {
-    /** All is written here first, so that what a crash leaves is not taken for the result. */
-    private static final String UNFINISHED = "unfinished-restore";
-
     /** @param path of a data directory, within the backup and within what is restored */
     public record Part(Path path, String address) {}
 
@@ -108,12 +102,7 @@ public final class Restore {
     /** @param to a directory that is empty, or is not there */
     public void writeTo(Path to, String name) throws IOException {
         FoundingPlan plan = backup.restoreAs(name, new SecureRandom());
-        if (Files.exists(to) && !list(to).isEmpty()) throw new IllegalArgumentException(to + " is not empty");
-        if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()))
-            throw new IllegalArgumentException(to + " is inside the backup");
-        DurableFiles.createDirectories(to, OwnerOnly.DIRECTORY);
-        Path unfinished = Files.createDirectory(to.resolve(UNFINISHED), OwnerOnly.DIRECTORY);
-        try {
+        StagedDirectory.fill(to, from, unfinished -> {
             List<DirectoryCopy> written = new ArrayList<>();
             for (int i = 0; i < parts.size(); i++) {
                 Path directory = unfinished.resolve(parts.get(i).path);
@@ -121,14 +110,7 @@ public final class Restore {
                 written.add(inspect(directory));
             }
             var _ = new Backup(written, without); // What has been written must pass too.
-            DurableFiles.syncTree(unfinished);
-            for (Path each : list(unfinished)) Files.move(each, to.resolve(unfinished.relativize(each)), ATOMIC_MOVE);
-        } finally {
-            delete(unfinished);
-        }
-        DurableFiles.sync(to);
-        // It may have been made for this a moment ago, and its name is not safe until its parent is synced.
-        DurableFiles.sync(to.toRealPath().resolve(".."));
+        });
     }
 
     private void write(Path source, Path target, FoundingPlan plan) throws IOException {
@@ -149,21 +131,6 @@ public final class Restore {
                 FileChannel out = FileChannel.open(target, Set.of(WRITE, CREATE_NEW), OwnerOnly.FILE)) {
             source.transferTo(Channels.newOutputStream(out));
             out.force(true);
-        }
-    }
-
-    /** Without what a volume has at its top, which only root can read. */
-    private static List<Path> list(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry -> !entry.endsWith("lost+found"))
-                    .sorted()
-                    .toList();
-        }
-    }
-
-    private static void delete(Path tree) throws IOException {
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
         }
     }
 }

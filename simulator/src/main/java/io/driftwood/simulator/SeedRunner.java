@@ -46,6 +46,8 @@ public final class SeedRunner {
             "failed: ExpiredException",
             "failed: HeapFullException",
             "excused: a copy that is not whole",
+            "backup: begun again",
+            "backup: restored",
             "founding: a crash in the switch",
             "founding: a crash in the copying",
             "founding: a crash in DROP",

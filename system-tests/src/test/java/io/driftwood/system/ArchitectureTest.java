@@ -43,10 +43,11 @@ class ArchitectureTest {
             Map.entry("shard", "heap gc raft"),
             Map.entry("directory", "founding gc raft routing"),
             Map.entry("founding", "directory raft storage"),
+            Map.entry("backup", "directory founding raft storage"),
             Map.entry("salvage", "directory founding raft storage"),
-            Map.entry("node", "founding gc directory raft routing salvage shard storage"),
-            Map.entry("server", "founding directory node raft shard storage transport salvage"),
-            Map.entry("simulator", "client founding gc directory heap node raft routing shard storage salvage"),
+            Map.entry("node", "backup founding gc directory raft routing salvage shard storage"),
+            Map.entry("server", "backup founding directory node raft shard storage transport salvage"),
+            Map.entry("simulator", "backup client founding gc directory heap node raft routing shard storage salvage"),
             Map.entry("convert", "founding node raft server shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
@@ -56,13 +57,13 @@ class ArchitectureTest {
             Map.entry("bench", "admin client freight"),
             Map.entry(
                     "cli",
-                    "admin bench client convert directory node salvage server simulator storage torture transport"),
+                    "admin backup bench client convert directory node salvage server simulator storage torture transport"),
             Map.entry("build", ""),
             Map.entry("testing", ""));
 
     private static final Pattern PROTOCOL = Pattern.compile(
             "io\\.driftwood\\."
-                    + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|salvage|node|client\\.internal(?!\\.threads))\\..*");
+                    + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|founding|backup|salvage|node|client\\.internal(?!\\.threads))\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 

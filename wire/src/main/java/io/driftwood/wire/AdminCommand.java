@@ -49,6 +49,8 @@ public enum AdminCommand {
     RECOVER(true),
     /** One step of a salvage, for the node that is asked. It is never redirected, and only {@code driftwood salvage} speaks it. */
     SALVAGE(true),
+    /** One step of a backup, which only {@code driftwood backup} speaks. With no arguments it answers the cluster's name and its latest map. */
+    BACKUP(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
     REFERRERS(true),
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */

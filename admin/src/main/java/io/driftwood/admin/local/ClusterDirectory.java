@@ -83,6 +83,11 @@ record ClusterDirectory(Path path) {
         return TextFiles.read(nameFile).strip();
     }
 
+    void adopt(String name, List<String> seeds) throws IOException {
+        DurableFiles.write(path.resolve(NAME_FILE), name + "\n");
+        prepare(seeds);
+    }
+
     /** Returns false if the other is no local cluster's. */
     boolean takeOver(ClusterDirectory backup, String name) throws IOException {
         if (!Files.exists(backup.seedsFile())) return false;

@@ -62,6 +62,11 @@ public final class ClusterPlan {
         return this;
     }
 
+    /** Of the node with this number, from 1. */
+    public String address(int number) {
+        return "127.0.0.1:" + (basePort + 2 * (number - 1));
+    }
+
     public int basePort() {
         return basePort;
     }

@@ -141,6 +141,15 @@ public final class LocalCluster implements AutoCloseable {
         return new ClusterDirectory(restored).takeOver(new ClusterDirectory(backup), name);
     }
 
+    public static Path dataOf(Path directory, int number) {
+        return new ClusterDirectory(directory).node(number).data();
+    }
+
+    /** Makes a local cluster of a directory that has been given the data of the nodes at these addresses. */
+    public static void adopt(Path directory, String name, List<String> addresses) throws IOException {
+        new ClusterDirectory(directory).adopt(name, addresses.subList(0, SEEDS));
+    }
+
     /** The name of the local cluster in a directory, if there is one. One that has had none is given one now. */
     public static Optional<String> nameOf(Path directory) {
         Path seeds = directory.resolve(ClusterOptions.SEEDS_FILE);
@@ -169,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public String address(int number) {
-        return "127.0.0.1:" + (plan.basePort + 2 * (number - 1));
+        return plan.address(number);
     }
 
     public String httpAddress(int number) {

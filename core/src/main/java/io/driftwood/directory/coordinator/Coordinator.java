@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -194,6 +195,11 @@ public final class Coordinator {
         slowNodes.heard(report);
     }
 
+    /** R2. A deposed coordinator's map could lack a shard. */
+    public void confirmMap(Consumer<ClusterMap> latest) {
+        group.confirm(() -> latest.accept(state.map()));
+    }
+
     public StopChecks stops() {
         return stops;
     }
@@ -260,7 +266,7 @@ public final class Coordinator {
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
             case SALVAGE -> request.refuse("That is a question for each node.");
-            case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
+            case REFERRERS, OBJECT, BACKUP -> request.refuse("That is a question for a shard.");
         }
     }
 

@@ -14,6 +14,9 @@ public final class EntryTag {
     /** Begins a term, or records that a configuration is committed. */
     public static final int NO_OP = 2;
 
+    /** Marks the state that a backup takes. It changes nothing. */
+    public static final int CUT = 3;
+
     private static final int UNKNOWN_LAG = 63;
 
     private EntryTag() {}

@@ -62,8 +62,7 @@ public final class AppendMessage implements RaftMessageBody {
             int offset = in.skip(length);
             if (term < lastTerm || count == MAX_ENTRIES)
                 throw new MalformedException("an append is out of order or too long");
-            if (EntryTag.kind(tag) > EntryTag.NO_OP || length > RaftLog.MAX_ENTRY_BYTES)
-                throw new MalformedException("no such entry");
+            if (length > RaftLog.MAX_ENTRY_BYTES) throw new MalformedException("no such entry");
             if (EntryTag.kind(tag) == EntryTag.CONFIGURATION)
                 Configuration.read(new Reader().wrap(in.array(), offset, length));
             lastTerm = term;

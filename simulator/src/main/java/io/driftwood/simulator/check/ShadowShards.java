@@ -132,6 +132,14 @@ public final class ShadowShards implements AutoCloseable {
         digestEvery = 4096;
     }
 
+    /** How many entries a checkpoint has, given its chunks, each after its length. */
+    public long entriesIn(int id, Reader chunks) {
+        Shard shard = new Shard(new Bystander(id), context);
+        while (chunks.hasMore()) shard.restore(Reader.of(chunks.bytes()));
+        shard.close();
+        return shard.entries();
+    }
+
     /** What a node's shards must tell. It can find them, except while they are being loaded. */
     public ShardObserver witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
         Int2IntHashMap applied = new Int2IntHashMap(0);

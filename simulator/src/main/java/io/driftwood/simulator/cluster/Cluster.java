@@ -89,6 +89,10 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
+    public List<String> addressesEver() {
+        return machines.stream().map(machine -> machine.host().address()).toList();
+    }
+
     /** How many there have been, with those that are gone. */
     public int machinesEver() {
         return machines.size();

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The last act of a run. */
 public final class FoundingScene {
@@ -37,6 +38,7 @@ public final class FoundingScene {
     private final ShadowShards firstShadows;
     private final long latencyNs;
     private final Moments moments;
+    private final @Nullable BackupTaker backups;
 
     public FoundingScene(
             World world,
@@ -52,10 +54,12 @@ public final class FoundingScene {
         firstShadows = shadows;
         moments = new Moments(world, random.split(), cluster, shadows);
         net.tapSends(moments::sent);
+        backups = random.chance(50) ? new BackupTaker(world, net, random.split(), cluster, shadows) : null;
     }
 
     public void stormIsOver() {
         moments.end();
+        if (backups != null) backups.end();
     }
 
     /** It ends the run's own cluster. */
@@ -66,15 +70,16 @@ public final class FoundingScene {
         first.close();
         world.allowEvents(world.events() + 5_000_000);
         try {
-            found(chosen, firstShadows, random.chance(35));
+            Remains restored = backups == null ? null : backups.restore();
+            if (restored != null) found(restored, firstShadows, false);
+            else found(Remains.of(chosen, first.tuning().storage(), random), firstShadows, random.chance(35));
         } catch (FoundingAudit.Over over) {
             world.log("the audit is over");
         }
     }
 
     /** @param isInterrupted whether this founding is given up half way, for another */
-    private void found(List<Moment> from, ShadowShards former, boolean isInterrupted) {
-        Remains remains = Remains.of(from, first.tuning().storage(), random);
+    private void found(Remains remains, ShadowShards former, boolean isInterrupted) {
         Ancestry ancestry = remains.plan().map().ancestry();
         world.log("A CLUSTER IS FOUNDED on " + remains.disks().keySet() + ": "
                 + remains.plan().sources());
@@ -107,7 +112,7 @@ public final class FoundingScene {
             Moment interrupted = Moment.of(cluster);
             cluster.machines().forEach(Machine::destroy);
             checkSecondCopies(remains, interrupted);
-            found(List.of(interrupted), shadows, false);
+            found(Remains.of(List.of(interrupted), first.tuning().storage(), random), shadows, false);
         }
     }
 

@@ -1,4 +1,4 @@
-package io.driftwood.convert;
+package io.driftwood.server.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,11 +6,11 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-final class FileTrees {
+public final class FileTrees {
     private FileTrees() {}
 
     /** Deletes a directory and all that is in it, if it is there. */
-    static void delete(Path tree) throws IOException {
+    public static void delete(Path tree) throws IOException {
         if (Files.notExists(tree)) return;
         try (Stream<Path> paths = Files.walk(tree)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);

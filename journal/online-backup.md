@@ -1,0 +1,30 @@
+# Backing up a running cluster
+
+**Decision.** Every leader logs a cut and holds its next entry until all have done so, which takes one round trip. A follower then takes an ordinary checkpoint at the cut, and the command copies that.
+
+**The problem.** A backup stopped the whole cluster for 35 s, took 3.8 GB for a heap of 100 MB, and could be restored only at the same addresses.
+
+## The cut
+
+| option | for | against |
+|---|---|---|
+| Lai and Yang's: every frame carries the highest backup that its sender has heard of, and a shard logs its cut before it acts on a higher one. [The new frames](next-frames.md) had room for it | No write ever waits | Each kind of frame that can carry a cause must have the number, programs' too, and one that is forgotten tears a backup silently. The directory must seal it, since a program may lie. A cause that passes between two programs by another way can be missing |
+| **Hold the writes until every shard has its cut** | It is a true instant, so it is also right for those causes. No frame changes, no client knows of it, and nothing is paid between backups | Writes wait for a round trip, and for up to the limit if some node is slow just then |
+
+I built only the second. A pause of a few milliseconds once a backup is far less than an election's 300, and it does not show in a p99. The doubt is at 400 nodes, where some leader is nearly always in a stall,
+so the pause is that of the slowest. The limit doubles from 20 ms to 320 for that. **It has not been run at that size.** If the pause matters there, the first option is the answer.
+
+No clock is trusted. The limit only ends a hold. What makes the backup count is that each leader, after the command had heard from all, has proposed nothing since its cut, and is confirmed by a majority.
+So an idle shard whose limit has passed does not spoil it. The planted bugs `backup-after-hold` and `backup-from-deposed-leader` leave out one half each.
+
+## The copy
+
+I first meant to stream from the heap's copy-on-write snapshot. But a heap has only one, so checkpoints would have had to wait, and a slow reader would have had the node copy its whole shard in memory.
+A checkpoint's file is paced and budgeted already, and a reader keeps it. The cost is one more checkpoint for each shard. A node that is short of disk drops the file, and the backup fails.
+
+The files are the checkpoints' own chunks, unpacked. So a backup is in a disk format, and a later release's `convert` must learn to read it.
+
+## Not done
+
+A program can't open a backup without a cluster, and there is no `export`. Torture takes no backups of this kind: the simulator does, during its faults, and restores one on another number of nodes.
+All the data passes through the machine that runs `backup`, though not through any one in a restore.

@@ -1,0 +1,172 @@
+package io.driftwood.server;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import io.driftwood.backup.Manifest;
+import io.driftwood.backup.Manifest.ShardFile;
+import io.driftwood.backup.RestorePlan;
+import io.driftwood.server.disk.DurableFiles;
+import io.driftwood.server.disk.OwnerOnly;
+import io.driftwood.server.disk.Seal;
+import io.driftwood.server.disk.StagedDirectory;
+import io.driftwood.server.disk.TitledFile;
+import io.driftwood.storage.FileFormat;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Writer;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/** The directory that {@code driftwood backup} makes: a file for each shard, and a manifest. What is wrong with one is an {@link IllegalArgumentException}. */
+public record BackupFiles(Path directory) {
+    private static final String MANIFEST = "manifest";
+    private static final String SHARD = "shard-";
+    private static final String TITLE = "A backup in Driftwood's format ";
+    private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+    public record Contents(Instant finished, Manifest manifest) {}
+
+    public static String nameOf(ShardFile file) {
+        return SHARD + file.shard();
+    }
+
+    /** Whether it has any file of a backup, finished or not. */
+    public boolean exists() throws IOException {
+        return Files.isDirectory(directory)
+                && (Files.isRegularFile(directory.resolve(MANIFEST))
+                        || !shardFiles().isEmpty());
+    }
+
+    private List<Path> shardFiles() throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry ->
+                            entry.getFileName().toString().matches(SHARD + "\\d+") && Files.isRegularFile(entry))
+                    .toList();
+        }
+    }
+
+    public void create() throws IOException {
+        StagedDirectory.createEmpty(directory);
+    }
+
+    /** Of a backup that is being written. */
+    public void clear() throws IOException {
+        for (Path file : shardFiles()) Files.delete(file);
+    }
+
+    public void append(int shard, byte[] bytes) throws IOException {
+        Path file = directory.resolve(SHARD + shard);
+        Files.write(Files.exists(file) ? file : Files.createFile(file, OwnerOnly.FILE), bytes, APPEND);
+    }
+
+    public void finish(Manifest manifest) throws IOException {
+        for (ShardFile file : manifest.shards()) DurableFiles.sync(pathOf(file));
+        TitledFile.write(
+                directory.resolve(MANIFEST),
+                TITLE + FileFormat.VERSION,
+                out -> manifest.write(out.i64(System.currentTimeMillis())));
+    }
+
+    public Contents read() throws IOException {
+        Path path = directory.resolve(MANIFEST);
+        if (!Files.exists(path))
+            throw new IllegalArgumentException(
+                    "the backup is partial: " + directory + " has no `" + MANIFEST + "`, which is written last");
+        TitledFile file = TitledFile.read(path);
+        if (!file.title().startsWith(TITLE)) throw new IllegalArgumentException(path + " is damaged");
+        if (!file.title().equals(TITLE + FileFormat.VERSION))
+            throw new IllegalArgumentException("this backup is in format "
+                    + file.title().substring(TITLE.length()) + ", and this release reads " + FileFormat.VERSION);
+        return new Contents(
+                Instant.ofEpochMilli(file.body().i64()).truncatedTo(ChronoUnit.SECONDS), Manifest.read(file.body()));
+    }
+
+    private Path pathOf(ShardFile file) throws IOException {
+        Path path = directory.resolve(nameOf(file));
+        if (!Files.exists(path)) throw new IllegalArgumentException("the backup is partial: there is no " + path);
+        if (Files.size(path) != file.bytes())
+            throw new IllegalArgumentException(path + " is damaged, or of another backup: it has " + Files.size(path)
+                    + " bytes, and should have " + file.bytes());
+        return path;
+    }
+
+    /** Reads every byte. */
+    public void verify(Manifest manifest) throws IOException {
+        Writer chunk = new Writer();
+        for (ShardFile file : manifest.shards()) {
+            try (Chunks chunks = open(file)) {
+                while (chunks.test(chunk)) chunk.truncate(0);
+            }
+        }
+    }
+
+    /** Makes the data directory of one node of the plan. It needs only that node's files. */
+    public void restore(RestorePlan plan, String address, Path data) throws IOException {
+        try (var files = new NewFiles(data)) {
+            for (ShardFile file : plan.filesOf(address)) {
+                try (Chunks chunks = open(file)) {
+                    files.add(file.shard(), chunks);
+                }
+            }
+            files.finish(plan.founding());
+        }
+        Seal.writeRestored(data);
+    }
+
+    public Chunks open(ShardFile file) throws IOException {
+        return new Chunks(pathOf(file), file);
+    }
+
+    /** Appends the next chunk, and says whether there are more. Nothing is known to be sound until it has given the last. */
+    public static final class Chunks implements Predicate<Writer>, AutoCloseable {
+        private final Path path;
+        private final int checksum;
+        private final CheckedInputStream in;
+        private long leftBytes;
+
+        private Chunks(Path path, ShardFile file) throws IOException {
+            this.path = path;
+            checksum = file.checksum();
+            leftBytes = file.bytes();
+            in = new CheckedInputStream(new BufferedInputStream(Files.newInputStream(path)), new CRC32C());
+        }
+
+        @Override
+        public boolean test(Writer out) {
+            byte[] chunk = take(Bytes.i32(take(Integer.BYTES), 0));
+            if (leftBytes == 0 && (int) in.getChecksum().getValue() != checksum) throw damaged();
+            out.raw(chunk, 0, chunk.length);
+            return leftBytes > 0;
+        }
+
+        private byte[] take(int length) {
+            if (length < 0 || length > Math.min(leftBytes, MAX_CHUNK_BYTES)) throw damaged();
+            leftBytes -= length;
+            try {
+                byte[] bytes = in.readNBytes(length);
+                if (bytes.length < length) throw damaged();
+                return bytes;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private IllegalArgumentException damaged() {
+            return new IllegalArgumentException(path + " is damaged, or of another backup");
+        }
+
+        @Override
+        public void close() throws IOException {
+            in.close();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.driftwood.simulator.founding;
+
+import static io.driftwood.simulator.world.World.MS;
+
+import io.driftwood.backup.BackupException;
+import io.driftwood.backup.BackupRun;
+import io.driftwood.backup.Manifest;
+import io.driftwood.backup.RestorePlan;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
+import io.driftwood.founding.FoundingDisk;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.shard.Shard;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An operator who takes one backup after another during the storm, with the command's own code. */
+final class BackupTaker implements BackupRun.Destination {
+    private record Taken(Manifest manifest, Map<Integer, Writer> files) {}
+
+    private final World world;
+    private final SeededRandom random;
+    private final Cluster cluster;
+    private final ShadowShards shadows;
+    private final SimulatedProcess process;
+    private final Operator operator;
+    private final List<Taken> taken = new ArrayList<>();
+    private Map<Integer, Writer> files = new TreeMap<>();
+
+    /** How many entries each shard had committed when the attempt first released one. */
+    private final Map<Integer, Long> atInstant = new TreeMap<>();
+
+    private boolean isCutting;
+    private boolean isOver;
+
+    BackupTaker(World world, SimulatedNetwork net, SeededRandom random, Cluster cluster, ShadowShards shadows) {
+        this.world = world;
+        this.random = random;
+        this.cluster = cluster;
+        this.shadows = shadows;
+        process = net.addHost("backup", Link.Role.OPERATOR).start(random.split());
+        var embedded = Operator.embed(
+                Options.seeds(cluster.seeds()).deadline(Duration.ofSeconds(1)), process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        operator = embedded.operator();
+        takeSoon();
+    }
+
+    private void takeSoon() {
+        process.schedule(random.spread(10 * MS, 1000 * MS), () -> {
+            if (isOver) return;
+            if (cluster.map().rootShard() == 0) takeSoon();
+            else take();
+        });
+    }
+
+    private void take() {
+        var _ = BackupRun.start(process, this::ask, this).whenComplete((manifest, failure) -> {
+            if (failure == null) keep(manifest);
+            else if (failure.getCause() instanceof BackupException) world.count("backup: given up");
+            else world.fail("a backup throws", String.valueOf(failure));
+            takeSoon();
+        });
+    }
+
+    private CompletableFuture<byte[]> ask(@Nullable String address, AdminCommand command, String words) {
+        if (isOver) return new CompletableFuture<>();
+        if (words.contains(" cut ")) isCutting = true;
+        if (words.contains(" release ") && isCutting) noteInstant();
+        if (address == null) return operator.askAsync(command, words);
+        // The command's own machine stalls now and then, so that holds run out, and leaders change, in the middle of a
+        // round.
+        var due = new CompletableFuture<Boolean>();
+        process.schedule(isCutting && random.chance(10) ? random.spread(MS, 1500 * MS) : 0, () -> due.complete(true));
+        return due.thenCompose(_ -> operator.askNodeAsync(address, command, words));
+    }
+
+    private void noteInstant() {
+        isCutting = false;
+        for (int id : cluster.openShards()) {
+            Shard shard = shadows.shard(id);
+            if (shard != null) atInstant.put(id, shard.entries());
+        }
+    }
+
+    @Override
+    public void begin(long expectedBytes) {
+        files = new TreeMap<>();
+        atInstant.clear();
+        isCutting = false;
+    }
+
+    @Override
+    public void append(int shard, byte[] bytes) {
+        files.computeIfAbsent(shard, _ -> new Writer()).raw(bytes, 0, bytes.length);
+    }
+
+    @Override
+    public void retrying(String why) {
+        world.log("a backup begins again: " + why);
+        world.count("backup: begun again");
+    }
+
+    private void keep(Manifest manifest) {
+        world.count("backup: taken");
+        atInstant.forEach((id, committed) -> {
+            Writer file = files.get(id);
+            long has = file == null ? -1 : shadows.entriesIn(id, Reader.of(file.toArray()));
+            // K1, K2. It may also have what the leader had proposed by then, and nothing that came after.
+            if (has < committed)
+                world.fail(
+                        "a backup is not of one instant", "shard " + id + " has " + has + " entries of " + committed);
+        });
+        taken.add(new Taken(manifest, files));
+    }
+
+    void end() {
+        isOver = true;
+    }
+
+    /** The disks of a cluster of some other size, restored from one of the backups; or null if there is none. */
+    @Nullable
+    Remains restore() {
+        if (taken.isEmpty()) return null;
+        Taken backup = random.pick(taken);
+        List<String> addresses = new ArrayList<>();
+        for (String address : cluster.addressesEver()) addresses.add(random.nextInt(addresses.size() + 1), address);
+        // Fewer nodes could not hold a heap that was meant to fill these.
+        boolean hasRoom = 20 * backup.manifest.bytes()
+                < Math.min(
+                        cluster.tuning().memoryLimitBytes(),
+                        cluster.tuning().storage().diskBytes());
+        RestorePlan plan = RestorePlan.draw(
+                backup.manifest,
+                Cluster.NAME,
+                hasRoom ? addresses.subList(0, 3 + random.nextInt(addresses.size() - 2)) : addresses,
+                random);
+        SortedMap<String, SimulatedDisk> disks = new TreeMap<>();
+        for (String address : plan.addresses()) disks.put(address, diskOf(address, plan, backup));
+        world.count("backup: restored");
+        return new Remains(plan.founding(), disks, Map.of(), Map.of());
+    }
+
+    private SimulatedDisk diskOf(String address, RestorePlan plan, Taken backup) {
+        var disk = new SimulatedDisk(random.split());
+        var loop = new WorldLoop(world, random);
+        var writer = new FoundingDisk(
+                Storage.open(disk.mount(loop), loop, cluster.tuning().storage()), () -> world.runFor(MS));
+        for (Manifest.ShardFile file : plan.filesOf(address)) {
+            Reader in = Reader.of(
+                    Objects.requireNonNull(backup.files.get(file.shard())).toArray());
+            writer.add(file.shard(), out -> {
+                byte[] chunk = in.bytes();
+                out.raw(chunk, 0, chunk.length);
+                return in.hasMore();
+            });
+        }
+        writer.finish(plan.founding());
+        disk.crash();
+        return disk;
+    }
+
+    private record WorldLoop(World world, RandomGenerator random) implements Loop {
+        @Override
+        public long nanoTime() {
+            return world.nowNs();
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            world.after(delayNs, task);
+        }
+    }
+}

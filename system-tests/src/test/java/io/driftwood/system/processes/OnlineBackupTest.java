@@ -1,0 +1,153 @@
+package io.driftwood.system.processes;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import io.driftwood.system.Commands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each transaction counts up a cell on every shard, and adds a link with that number to a chain that goes round the shards. */
+class OnlineBackupTest extends ClusterCase {
+    private final AtomicLong confirmed = new AtomicLong();
+
+    private Commands driftwood() {
+        return new Commands(directory());
+    }
+
+    private void count(Driftwood heap, AtomicBoolean isOver) {
+        List<Integer> shards = shardsOf(heap);
+        try (Scope scope = heap.scope(PATIENCE)) {
+            Ref[] cells = shards.stream()
+                    .map(shard -> scope.allocate(Place.onShard(shard), Draft.of(0, 1, 1, 0)))
+                    .toArray(Ref[]::new);
+            scope.replaceRoot(
+                    "cells",
+                    scope.allocate(Place.onShard(shards.getFirst()), Draft.of().refs(cells)));
+            while (!isOver.get()) {
+                confirmed.set(scope.transact(tx -> {
+                    View first = tx.read(cells[0]);
+                    long next = first.getLong(0) + 1;
+                    Place place = Place.onShard(shards.get((int) (next % shards.size())));
+                    tx.setRef(
+                            cells[0], 0, tx.create(place, Draft.of().longs(next).refs(first.getRef(0))));
+                    for (Ref cell : cells) tx.setLong(cell, 0, next);
+                    return next;
+                }));
+            }
+        }
+    }
+
+    /** Returns how many transactions the heap has, which must all be whole. */
+    private static long audit(Options options) {
+        try (Driftwood heap = Driftwood.connect(options.connectTimeout(PATIENCE));
+                Scope scope = heap.scope(PATIENCE)) {
+            long before = heap.operator().status().fullCycles();
+            await("cycles", () -> {
+                heap.operator().collect();
+                return heap.operator().status().fullCycles() >= before + 3;
+            });
+            View cells = scope.read(requireNonNull(scope.getRoot("cells")));
+            View first = scope.read(requireNonNull(cells.getRef(0)));
+            for (int i = 1; i < cells.refCount(); i++)
+                assertEquals(first.getLong(0), scope.getLong(requireNonNull(cells.getRef(i)), 0));
+            Ref link = first.getRef(0);
+            for (long number = first.getLong(0); number > 0; number--) {
+                View view = scope.read(requireNonNull(link));
+                assertEquals(number, view.getLong(0));
+                link = view.getRef(0);
+            }
+            return first.getLong(0);
+        }
+    }
+
+    @Test
+    void oneThatIsTakenUnderLoadIsRestoredOnMoreNodesAndOnFewer() throws IOException {
+        start(plan(4).tls(true)).awaitSettled(PATIENCE);
+        var isOver = new AtomicBoolean();
+        long before;
+        try (Driftwood heap = Driftwood.connect(cluster().options().connectTimeout(PATIENCE))) {
+            CompletableFuture<Void> load =
+                    CompletableFuture.runAsync(() -> count(heap, isOver), Thread.ofPlatform()::start);
+            await("transactions", () -> confirmed.get() > 100 || load.isDone());
+            before = confirmed.get();
+            driftwood().succeeds("backup --dir cluster --to monday", "4 shards");
+            isOver.set(true);
+            load.join();
+        }
+        for (int node = 1; node <= 4; node++) cluster().kill(node);
+        driftwood().succeeds("restore --from monday", "can be restored");
+
+        try (var nodes = new Deployment(directory(), lowestPort())) {
+            String addresses =
+                    IntStream.rangeClosed(1, 5).mapToObj(nodes::address).collect(Collectors.joining(","));
+            driftwood().succeeds("restore --from monday --cluster five --plan plan --nodes " + addresses, "shard-4");
+            for (int node = 1; node <= 5; node++)
+                driftwood()
+                        .succeeds("restore --from monday --plan plan --node " + nodes.address(node) + " --to "
+                                + nodes.data(node));
+            nodes.start("five", 1, 2, 3, 4, 5);
+            nodes.awaitWell(5);
+            long restored = audit(nodes.options());
+            assertTrue(restored >= before && restored <= confirmed.get(), before + ", " + restored + ", " + confirmed);
+            confirmed.set(restored);
+            nodes.kill(1, 2, 3, 4, 5);
+        }
+
+        driftwood().succeeds("restore --from monday --cluster three --to three --local 3 --port " + lowestPort());
+        closing(() -> LocalCluster.stopAll(directory().resolve("three")));
+        driftwood().succeeds("cluster up --dir three --memory 1g");
+        assertEquals(confirmed.get(), audit(Options.seeds("127.0.0.1:" + lowestPort())));
+    }
+
+    @Test
+    void oneThatIsDamagedOrPartialIsRefusedAndLeavesNothing() throws IOException {
+        start(plan(3)).awaitSettled(PATIENCE);
+        driftwood().succeeds("backup --dir cluster --to monday");
+        driftwood().fails("backup --dir cluster --to monday", "not empty");
+        Path file = directory().resolve("monday/shard-2");
+        byte[] whole = Files.readAllBytes(file);
+        for (int at : new int[] {2, whole.length / 2, whole.length - 1}) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 0x40;
+            Files.write(file, flipped);
+            assertRefused("shard-2 is damaged");
+        }
+        Files.write(file, Arrays.copyOf(whole, whole.length - 1));
+        assertRefused("shard-2 is damaged");
+        Files.delete(file);
+        assertRefused("partial");
+        Files.write(file, whole);
+        driftwood().fails("restore --from monday --cluster new --to new --nodes a:1,b:1,a:1", "address of its own");
+        driftwood().fails("restore --from monday --cluster new --to new", "--nodes");
+        Files.writeString(directory().resolve("monday/manifest"), "overwritten");
+        assertRefused("manifest is damaged");
+        Files.delete(directory().resolve("monday/manifest"));
+        assertRefused("partial");
+    }
+
+    private void assertRefused(String why) {
+        driftwood().fails("restore --from monday", why);
+        driftwood().fails("restore --from monday --cluster new --to new --local 3", why);
+        assertFalse(Files.exists(directory().resolve("new/node-1")));
+    }
+}
