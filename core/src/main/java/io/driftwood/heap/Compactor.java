@@ -30,8 +30,9 @@ final class Compactor {
 
     private Stage stage = Stage.IDLE;
     private int nextSlot;
+
+    /** The most that the objects have needed since the last compaction. */
     private long peakBytes;
-    private boolean grewWhileWasteful;
 
     /** The least waste since the last compaction, which could do nothing about so much. */
     private long stubbornBytes;
@@ -46,16 +47,19 @@ final class Compactor {
     }
 
     /**
-     * Under steady churn compaction is not worth its while, since the holes that a sweep leaves are about to be filled.
-     * It is when one size takes the heap past its peak while another has room to spare, or when half of it lies idle.
+     * Whether the heap takes a quarter more than it has ever needed, as when one size grows while another has room to
+     * spare. That must be mended at once, or the limit would not bound memory. The holes that a sweep has just left do
+     * not count, since under steady churn they are about to be filled.
      */
-    boolean isWanted(long neededBytes) {
+    boolean isNeeded(long neededBytes) {
+        peakBytes = Math.max(peakBytes, neededBytes);
         if (stage != Stage.IDLE) return true;
-        long wasteBytes = pages.residentBytes() - neededBytes;
-        stubbornBytes = Math.min(stubbornBytes, wasteBytes);
-        grewWhileWasteful |= pages.residentBytes() > peakBytes && isOver(5, wasteBytes);
-        peakBytes = Math.max(peakBytes, pages.residentBytes());
-        return grewWhileWasteful || isOver(2, wasteBytes);
+        stubbornBytes = Math.min(stubbornBytes, pages.residentBytes() - neededBytes);
+        return isOver(5, pages.residentBytes() - peakBytes);
+    }
+
+    boolean isHalfIdle(long neededBytes) {
+        return isOver(2, pages.residentBytes() - neededBytes);
     }
 
     private boolean isOver(int share, long wasteBytes) {
@@ -75,9 +79,8 @@ final class Compactor {
             pages.beginCompaction();
         } else {
             stage = Stage.IDLE;
-            grewWhileWasteful = false;
-            peakBytes = pages.residentBytes();
-            stubbornBytes = peakBytes - neededBytes;
+            peakBytes = neededBytes;
+            stubbornBytes = pages.residentBytes() - neededBytes;
         }
     }
 

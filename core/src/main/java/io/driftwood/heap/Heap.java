@@ -461,8 +461,14 @@ public final class Heap {
         return pages.residentBytes() + words.residentBytes() + bitmapBytes + extraBytes;
     }
 
+    /** Whether compaction is under way, or must begin if {@link #bytes} is to bound the memory that is taken. */
+    public boolean needsCompaction() {
+        return compactor.isNeeded(tally.bytes());
+    }
+
+    /** Whether it is needed, or would give much memory back. */
     public boolean wantsCompaction() {
-        return compactor.isWanted(tally.bytes());
+        return needsCompaction() || compactor.isHalfIdle(tally.bytes());
     }
 
     /** Moves a slice of objects out of sparse runs and pages. */

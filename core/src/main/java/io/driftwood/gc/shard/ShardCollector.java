@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCollector {
     private static final int MAX_COMPACTIONS_PUT_OFF = 16;
 
+    /** A small, busy heap is half idle after every sweep. Memory is given back only once it has stayed so for this long. */
+    private static final long IDLE_MEMORY_NS = 1_000_000_000;
+
     private final Heap heap;
     private final RootProvider roots;
     private final GcContext context;
@@ -39,6 +42,8 @@ public final class ShardCollector {
     private final EdgeWriter edges;
     private @Nullable LeaderCollector leader;
     private int compactionsPutOff;
+    private boolean isHalfIdle;
+    private long halfIdleSinceNs;
 
     public ShardCollector(Heap heap, RootProvider roots, GcContext context) {
         this.heap = heap;
@@ -261,7 +266,7 @@ public final class ShardCollector {
 
     /** Does a slice of compaction if there is call to and the turn has room. Returns whether there was call to. */
     public boolean compact() {
-        if (!heap.wantsCompaction()) return false;
+        if (!isCompactionDue()) return false;
         // It is put off only so often, or a node that never stops marking would never compact.
         if (!context.turn().hasRoom() && ++compactionsPutOff < MAX_COMPACTIONS_PUT_OFF) return true;
         compactionsPutOff = 0;
@@ -270,6 +275,16 @@ public final class ShardCollector {
         heap.compact();
         endSlice(startNs, startCpuNs);
         return true;
+    }
+
+    private boolean isCompactionDue() {
+        if (heap.needsCompaction()) return true;
+        boolean wasHalfIdle = isHalfIdle;
+        isHalfIdle = heap.wantsCompaction();
+        if (!isHalfIdle) return false;
+        long nowNs = context.loop().nanoTime();
+        if (!wasHalfIdle) halfIdleSinceNs = nowNs;
+        return nowNs - halfIdleSinceNs >= IDLE_MEMORY_NS;
     }
 
     /** The most that a checkpoint would have of the cycle's bitmaps and queue. It only reads counters. */
