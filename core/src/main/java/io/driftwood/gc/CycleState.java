@@ -207,13 +207,9 @@ public final class CycleState {
     }
 
     /**
-     * L5: whether a local collection may free this object. An older one may be the target of a mark that is on its
+     * L5: the objects that a local collection may free. An older one may be the target of a mark that is on its
      * way. Freed, it would turn that mark into no work, and G5 would not wait for the references that it held.
      */
-    public boolean mayFreeLocally(int slot) {
-        return freeableLocally().get(slot);
-    }
-
     public Bitmap freeableLocally() {
         return switch (phase) {
             case BARRIER_ON -> allocatedInCycle;

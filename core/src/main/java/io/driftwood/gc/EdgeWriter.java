@@ -41,13 +41,26 @@ public final class EdgeWriter {
         undo.replace(slot, image, at, size);
     }
 
+    public void free(int slot) {
+        free(slot >>> 6, 1L << slot);
+    }
+
     /**
      * What is garbage to one trace may be on the other's only path to a live object: a program may have read a field
      * since that trace's snapshot, and stored it in an object that is never scanned.
      */
-    public void free(int slot) {
-        if (barrier.watches(slot)) cutAll(slot);
-        heap.free(slot);
+    public void free(int word, long bits) {
+        for (long left = bits; left != 0; left &= left - 1) {
+            int slot = 64 * word + Long.numberOfTrailingZeros(left);
+            if (barrier.watches(slot)) cutAll(slot);
+        }
+        heap.free(word, bits);
+    }
+
+    /** As {@link #free(int, long)}, without reading the objects. The mark is over by now, and a local trace has to give up. */
+    public void sweep(int word, long bits) {
+        barrier.onUnseenDeletes();
+        heap.free(word, bits);
     }
 
     /**

@@ -12,11 +12,11 @@ public enum GcLogRecord implements Coded {
     COMMAND(0),
     /** {@code cycle:i64 slot:i32...}: marks that have arrived (G4). */
     MARK_ROOTS(1),
-    /** {@code cycle:i64 firstWord:i32 word:i64...}: a batch of the bitmap of garbage (G6). */
+    /** {@code cycle:i64 first:i32 end:i32}: the slots whose garbage is to be freed now (G6). */
     SWEEP(2),
     /** {@code cycle:i64 phase:u8}: the cycle is over here. */
     END(3),
-    /** {@code ref...}: what a local collection found. */
+    /** {@code (word:i32 generation:i32 mask:i64)...}: what a local collection found, when the word had that generation. */
     FREE(4),
     /** Q3: the outage boundary is broken. */
     FORGET(5),

@@ -19,5 +19,6 @@ public interface RootProvider {
     /** More programs have been fenced, and what the shard keeps for them can go. */
     void fenced(ExpiredPrograms fence);
 
-    void freeing(long ref, boolean locally);
+    /** The objects in these slots of a word are about to go. */
+    void freeing(int word, long bits, boolean locally);
 }

@@ -1,5 +1,7 @@
 package io.driftwood.gc;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Refs;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class SatbBarrier {
 
         /** The same for one of many that go in one piece of work. It must cost no look at the heap (promise 5). */
         void onDeleteOfMany(long ref);
+
+        /** References have been deleted, and nobody will say which. */
+        void onUnseenDeletes();
 
         /** Whether it has any use for {@link #onDelete} just now. */
         boolean isTracingLocally();
@@ -65,6 +70,11 @@ public final class SatbBarrier {
             if (leader != null) leader.onDeleteOfMany(ref);
             if (isActiveFor(holder)) enqueue(ref);
         }
+    }
+
+    void onUnseenDeletes() {
+        check(!state.phase().isMarking(), "G1: a mark hears of every edge that goes");
+        if (leader != null) leader.onUnseenDeletes();
     }
 
     public void onUnpin(long ref) {

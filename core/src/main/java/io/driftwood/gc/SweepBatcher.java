@@ -5,13 +5,19 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Cuts what a trace left unmarked into batches, one for each record of the log, that are quick both to find and to
- * free. Its user bounds their objects, and this their slots and their bytes: a large object is given back to the
+ * free. Its user bounds their {@link #work}, and this their slots and their bytes: a large object is given back to the
  * system, or copied whole for a checkpoint, as it is freed.
  */
 public final class SweepBatcher {
-    public static final int MAX_WORDS = 1024;
+    private static final int MAX_WORDS = 1024;
     private static final int MAX_SKIPPED_WORDS = 4 * MAX_WORDS;
     private static final int MAX_LARGE_BYTES = 256 << 10;
+
+    /** Objects in a run cost nothing each. But a watch is told of each, and another member may have them in a table. */
+    private static final int DIRECT_OBJECTS_PER_WORK = 8;
+
+    /** So much of a large object counts as one more, or a gigabyte would go in one burst that kept every member's cores busy. */
+    private static final int LARGE_BYTES_PER_WORK = 1024;
 
     private final Heap heap;
     private final GcLog log;
@@ -23,6 +29,7 @@ public final class SweepBatcher {
 
     // Of the batch that is being cut.
     private int words;
+    private int work;
     private int largeBytes;
 
     /** In batches. One that ends in a very large object counts as several. */
@@ -44,6 +51,10 @@ public final class SweepBatcher {
 
     public boolean isDone() {
         return nextWord() >= endWord;
+    }
+
+    public int nextSlot() {
+        return nextSlot;
     }
 
     public int nextWord() {
@@ -87,14 +98,17 @@ public final class SweepBatcher {
             largeBytes += heap.cellBytes(64 * word + bit);
             if (largeBytes < MAX_LARGE_BYTES) continue;
             nextSlot = 64 * word + bit + 1;
-            return taken & (-1L >>> (63 - bit));
+            taken &= -1L >>> (63 - bit);
+            break;
         }
+        int indirect = Long.bitCount(taken & heap.indirectIn(word));
+        work += indirect + Math.ceilDiv(Long.bitCount(taken) - indirect, DIRECT_OBJECTS_PER_WORK);
         return taken;
     }
 
-    /** Of the batch that is being cut. */
-    public int largeBytes() {
-        return largeBytes;
+    /** What the batch that is being cut will cost, in small objects that are freed one by one. */
+    public int work() {
+        return work + largeBytes / LARGE_BYTES_PER_WORK;
     }
 
     /** Ends the batch, and the record that it was written to. */
@@ -102,6 +116,7 @@ public final class SweepBatcher {
         log.endRecord();
         int weight = Math.max(1, largeBytes / MAX_LARGE_BYTES);
         words = 0;
+        work = 0;
         largeBytes = 0;
         inFlight += weight;
         log.afterApply(() -> inFlight -= weight);

@@ -25,7 +25,7 @@ public final class Bitmap {
     private long[][] owned = {};
 
     /** The bits of a word that come before this one. */
-    static long below(int word, int bit) {
+    public static long below(int word, int bit) {
         long count = bit - 64L * word;
         return count <= 0 ? 0 : count >= 64 ? -1 : (1L << count) - 1;
     }

@@ -3,7 +3,6 @@ package io.driftwood.heap;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RefWord;
@@ -33,6 +32,7 @@ public final class Heap {
     private final Compactor compactor = new Compactor(words, pages, cells, live, this::beforeRebuild);
     private final Bitmap frozen = new Bitmap();
     private final HeapTally tally = new HeapTally(words);
+    private final HeapRecords records = new HeapRecords(words, slots, cells, tally, frozen);
 
     private long allocated;
     private long layoutVersion;
@@ -103,6 +103,17 @@ public final class Heap {
     /** H6: no object of this word has a later generation, and any that is made in a slot that is now live will have. */
     public int generationOf(int word) {
         return Tags.generation(slots.tag(below(words(), word, "word")));
+    }
+
+    /** Of slots that were live when their word had this generation, those that still hold the same objects. */
+    public long survivorsOf(RefWord then) {
+        long same = then.mask() & live.word(then.word());
+        if (same == 0 || generationOf(then.word()) == then.generation()) return same;
+        for (long bits = same; bits != 0; bits &= bits - 1) {
+            int bit = Long.numberOfTrailingZeros(bits);
+            if (cells.generation(64 * then.word() + bit) > then.generation()) same &= ~(1L << bit);
+        }
+        return same;
     }
 
     public int cellBytes(int slot) {
@@ -229,6 +240,10 @@ public final class Heap {
         below(size - offset + 1, bytes, "length");
         int at = out.reserve(bytes);
         Memory.copyOut(address + offset, out.array(), at, bytes);
+    }
+
+    public long frozenIn(int word) {
+        return frozen.word(word);
     }
 
     public boolean isFrozen(int slot) {
@@ -487,43 +502,13 @@ public final class Heap {
         slots.readHead(in);
     }
 
-    void writeWord(int word, Writer out) {
-        boolean hasRun = cells.room(word) != Cells.NO_ROOM && live.word(word) != 0;
-        HeapRecords.writeWord(word, slots.tag(word), frozen.word(word), hasRun, out);
-    }
-
     /** Every record, at one go. The bytes are the same on members that have applied the same entries. */
     public void writeSlots(Writer out) {
-        for (int word = 0; word < words(); word++) {
-            HeapRecords.writeWord(word, slots.tag(word), frozen.word(word), false, out);
-            for (long bits = live.word(word); bits != 0; bits &= bits - 1)
-                HeapRecords.writeObject(cells, 64 * word + Long.numberOfTrailingZeros(bits), out);
-        }
+        records.writeAll(out);
     }
 
     public void readRecord(Reader in) {
-        HeapRecords.read(in, this);
-    }
-
-    void restoreWord(int word, int tag, long frozenBits, int room) {
-        if (word >= words() || slots.tag(word) != 0) throw new MalformedException("bad word " + word);
-        slots.restoreTag(word, tag);
-        if (frozenBits != 0) frozen.setWord(word, frozenBits);
-        if (room != Cells.NO_ROOM) cells.rebuild(word, room);
-    }
-
-    /** @param leasedRoom the size of its cell, if that has a class */
-    void restoreObject(int slot, int generation, int leasedRoom, byte[] image, int at, int size) {
-        int word = slot >>> 6;
-        if (slot >= slots.end() || live.get(slot) || generation < 0 || generation > generationOf(word))
-            throw new MalformedException("bad slot " + slot);
-        boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
-        int room = isBlank && leasedRoom == Cells.NO_ROOM ? leasedRoom : Math.max(leasedRoom, Pages.cellBytes(size));
-        if (!cells.has(word, cells.room(word))) cells.rebuild(word, Cells.NO_ROOM);
-        long address = cells.place(slot, generation, room);
-        if (room != Cells.NO_ROOM) StoredImages.put(address, room, image, at, size);
-        slots.occupy(word, 1L << slot);
-        tally.add(word, 1L << slot, isBlank ? 1L << slot : 0, room);
+        records.read(in);
     }
 
     /** Begins a heap that goes on from another's references. Each of its slots is then to be adopted once. */
@@ -537,7 +522,7 @@ public final class Heap {
     public void adopt(long ref) {
         check(isLocal(ref), "a heap adopts only its own shard's references");
         adoptFree(Refs.slot(ref), Refs.generation(ref));
-        restoreObject(
+        records.restoreObject(
                 Refs.slot(ref), Refs.generation(ref), Cells.NO_ROOM, StoredImages.BLANK, 0, StoredImages.BLANK.length);
         allocated++;
     }
@@ -557,7 +542,7 @@ public final class Heap {
     /** Starts a snapshot of every slot as it is now, in place of any other. */
     public HeapSnapshot beginSnapshot() {
         if (snapshot != null) snapshot.abandon();
-        snapshot = new HeapSnapshot(this, cells);
+        snapshot = new HeapSnapshot(this, cells, records);
         return snapshot;
     }
 

@@ -1,5 +1,6 @@
 package io.driftwood.heap;
 
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
@@ -32,20 +33,47 @@ final class HeapRecords {
     private static final int RUN = 2 * Refs.MAX_SLOTS;
     private static final int CELLS = 3 * Refs.MAX_SLOTS;
 
-    private HeapRecords() {}
+    private final Words words;
+    private final SlotAllocator slots;
+    private final Bitmap live;
+    private final Cells cells;
+    private final HeapTally tally;
+    private final Bitmap frozen;
 
-    static void writeWord(int word, int tag, long frozen, boolean hasRun, Writer out) {
-        out.i32((hasRun ? RUN : TABLE) | word).i32(tag).i64(frozen);
+    HeapRecords(Words words, SlotAllocator slots, Cells cells, HeapTally tally, Bitmap frozen) {
+        this.words = words;
+        this.slots = slots;
+        this.live = slots.live;
+        this.cells = cells;
+        this.tally = tally;
+        this.frozen = frozen;
     }
 
-    static void writeObject(Cells cells, int slot, Writer out) {
+    /** In the one form that does not depend on where this member keeps its objects. */
+    void writeAll(Writer out) {
+        for (int word = 0; word < words.count(); word++) {
+            writeWord(word, false, out);
+            for (long bits = live.word(word); bits != 0; bits &= bits - 1)
+                writeObject(64 * word + Long.numberOfTrailingZeros(bits), out);
+        }
+    }
+
+    void writeWord(int word, Writer out) {
+        writeWord(word, cells.room(word) != Cells.NO_ROOM && live.word(word) != 0, out);
+    }
+
+    private void writeWord(int word, boolean hasRun, Writer out) {
+        out.i32((hasRun ? RUN : TABLE) | word).i32(slots.tag(word)).i64(frozen.word(word));
+    }
+
+    void writeObject(int slot, Writer out) {
         int size = cells.size(slot);
         int sizeClass = size == Cells.NO_ROOM ? SizeClasses.UNSIZED : SizeClasses.of(size);
         StoredImages.copy(cells.image(slot), out.i32(OBJECT | slot).i32(Tags.of(sizeClass, cells.generation(slot))));
     }
 
     /** The slots are direct, and none is a blank, whose padding could be anything. */
-    static void writeCells(Cells cells, int word, long bits, Writer out) {
+    void writeCells(int word, long bits, Writer out) {
         int stride = Tags.BYTES + cells.room(word);
         out.i32(CELLS | word).u8(SizeClasses.of(cells.room(word))).i64(bits);
         int at = out.reserve(stride * Long.bitCount(bits));
@@ -59,36 +87,56 @@ final class HeapRecords {
         }
     }
 
-    static void read(Reader in, Heap heap) {
+    void read(Reader in) {
         int head = in.i32();
         int number = head & (Refs.MAX_SLOTS - 1);
         switch (head - number) {
             case OBJECT -> {
                 int tag = in.i32();
                 int room = room(Tags.sizeClass(tag));
-                heap.restoreObject(
-                        number, Tags.generation(tag), room, in.array(), in.position(), ObjectLayout.skip(in));
+                restoreObject(number, Tags.generation(tag), room, in.array(), in.position(), ObjectLayout.skip(in));
             }
             case TABLE, RUN -> {
                 int tag = in.i32();
                 int room = room(Tags.sizeClass(tag));
-                heap.restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
+                restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
             }
-            case CELLS -> readCells(number, in, heap);
+            case CELLS -> readCells(number, in);
             default -> throw new MalformedException("no record of a heap begins with " + head);
         }
     }
 
-    private static void readCells(int word, Reader in, Heap heap) {
+    private void readCells(int word, Reader in) {
         int room = room(in.u8());
         for (long bits = in.i64(); bits != 0; bits &= bits - 1) {
             int generation = in.i32();
             int at = in.position();
             int size = ObjectLayout.skip(in);
-            if (size > room || word >= heap.words()) throw new MalformedException("a bad cell in word " + word);
+            if (size > room || word >= words.count()) throw new MalformedException("a bad cell in word " + word);
             in.skip(room - size);
-            heap.restoreObject(64 * word + Long.numberOfTrailingZeros(bits), generation, room, in.array(), at, size);
+            restoreObject(64 * word + Long.numberOfTrailingZeros(bits), generation, room, in.array(), at, size);
         }
+    }
+
+    private void restoreWord(int word, int tag, long frozenBits, int room) {
+        if (word >= words.count() || slots.tag(word) != 0) throw new MalformedException("bad word " + word);
+        slots.restoreTag(word, tag);
+        if (frozenBits != 0) frozen.setWord(word, frozenBits);
+        if (room != Cells.NO_ROOM) cells.rebuild(word, room);
+    }
+
+    /** @param leasedRoom the size of its cell, if that has a class */
+    void restoreObject(int slot, int generation, int leasedRoom, byte[] image, int at, int size) {
+        int word = slot >>> 6;
+        if (slot >= slots.end() || live.get(slot) || generation < 0 || generation > Tags.generation(slots.tag(word)))
+            throw new MalformedException("bad slot " + slot);
+        boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
+        int room = isBlank && leasedRoom == Cells.NO_ROOM ? leasedRoom : Math.max(leasedRoom, Pages.cellBytes(size));
+        if (!cells.has(word, cells.room(word))) cells.rebuild(word, Cells.NO_ROOM);
+        long address = cells.place(slot, generation, room);
+        if (room != Cells.NO_ROOM) StoredImages.put(address, room, image, at, size);
+        slots.occupy(word, 1L << slot);
+        tally.add(word, 1L << slot, isBlank ? 1L << slot : 0, room);
     }
 
     private static int room(int sizeClass) {

@@ -20,6 +20,7 @@ public final class HeapSnapshot {
 
     private final Heap heap;
     private final Cells cells;
+    private final HeapRecords records;
     private final int endWord;
 
     /** The words ahead of the cursor whose own records have been written. The others have not changed. */
@@ -34,9 +35,10 @@ public final class HeapSnapshot {
     private long wordBytes;
     private int cursor;
 
-    HeapSnapshot(Heap heap, Cells cells) {
+    HeapSnapshot(Heap heap, Cells cells, HeapRecords records) {
         this.heap = heap;
         this.cells = cells;
+        this.records = records;
         this.endWord = heap.words();
     }
 
@@ -51,7 +53,7 @@ public final class HeapSnapshot {
         if (!begun.get(word)) {
             begun.set(word);
             owed.setWord(word, heap.live().word(word));
-            heap.writeWord(word, copies.next());
+            records.writeWord(word, copies.next());
         }
         return owed.word(word);
     }
@@ -83,7 +85,7 @@ public final class HeapSnapshot {
     private void writeObjects(int word, long bits, Writer out) {
         long inRun = bits & ~cells.indirect(word) & ~heap.blanksIn(word);
         if (Long.bitCount(inRun) >= HeapRecords.MIN_CELLS) {
-            HeapRecords.writeCells(cells, word, inRun, out);
+            records.writeCells(word, inRun, out);
             bits &= ~inRun;
         }
         fetch(word, bits & cells.indirect(word));
@@ -98,7 +100,7 @@ public final class HeapSnapshot {
 
     private void writeAsItWas(int slot, Writer out) {
         int imageAt = out.length() + HeapRecords.IMAGE_OFFSET;
-        HeapRecords.writeObject(cells, slot, out);
+        records.writeObject(slot, out);
         SavedWords saved = words.isEmpty() || cells.size(slot) <= MAX_SMALL_BYTES ? null : words.remove(slot);
         if (saved == null) return;
         saved.undoIn(out.array(), imageAt);
@@ -123,7 +125,7 @@ public final class HeapSnapshot {
     /** Writes the rest of a word, but only one of its large objects, which may come to 128 MiB in all. */
     private void writeAtCursor(Writer out) {
         boolean isBegun = begun.get(cursor);
-        if (!isBegun) heap.writeWord(cursor, out);
+        if (!isBegun) records.writeWord(cursor, out);
         long bits = isBegun ? owed.word(cursor) : heap.live().word(cursor);
         long large = bits & heap.largeIn(cursor);
         long later = large & (large - 1);

@@ -116,8 +116,11 @@ final class ShardState implements RootProvider {
     }
 
     @Override
-    public void freeing(long ref, boolean locally) {
-        observer.freeing(ref, locally);
+    public void freeing(int word, long bits, boolean locally) {
+        // To make a reference is to touch the object.
+        if (observer == ShardObserver.NONE) return;
+        for (; bits != 0; bits &= bits - 1)
+            observer.freeing(heap.refAt(64 * word + Long.numberOfTrailingZeros(bits)), locally);
     }
 
     /** Everything but the heap's slots and the recorded replies. */

@@ -64,6 +64,9 @@ class WideObjectTest implements SatbBarrier.Listener {
     }
 
     @Override
+    public void onUnseenDeletes() {}
+
+    @Override
     public boolean isTracingLocally() {
         return true;
     }

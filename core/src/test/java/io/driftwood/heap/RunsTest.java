@@ -152,6 +152,23 @@ class RunsTest {
     }
 
     @Test
+    void aSlotThatHasBeenUsedAgainIsNoSurvivor() {
+        RefWord old = heap.lease(3, 64);
+        heap.free(0, 0xFFF);
+        assertEquals(new RefWord(0, 2, 0xF), heap.lease(3, 4));
+        assertEquals(~0xFFFL, heap.survivorsOf(old));
+    }
+
+    @Test
+    void aListenerHearsOfEachSlotThatASweepFrees() {
+        heap.lease(3, 64);
+        List<Integer> told = new ArrayList<>();
+        heap.listenForChanges(told::add);
+        heap.free(0, 0b10110);
+        assertEquals(List.of(1, 2, 4), told);
+    }
+
+    @Test
     void aNewEraClosesTheWordsThatAreOpen() {
         long old = heap.create(3);
         heap.raiseBaseGeneration(1 << Refs.COUNT_BITS);

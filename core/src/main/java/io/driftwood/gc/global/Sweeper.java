@@ -11,13 +11,11 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Writer;
 
-/** G6: once the mark is in the log, whoever leads puts the garbage there, a batch at a time, and every member frees the same. */
+/** G6: once the mark is in the log, whoever leads says which slots are to be swept next, and every member frees the same. */
 public final class Sweeper {
     private static final int BATCHES_IN_FLIGHT = 16;
-    private static final long NS_PER_OBJECT = 2000;
-    /** So much of a large object counts as one more, or a gigabyte would go in one burst that kept every member's cores busy. */
-    private static final int LARGE_BYTES_PER_OBJECT = 1024;
-    /** In objects freed for each that is allocated. */
+    private static final long NS_PER_WORK = 2000;
+    /** In {@link SweepBatcher#work} for each object that is allocated. */
     private static final double SLOWEST_PACE = 2;
 
     private static final double FASTEST_PACE = 6;
@@ -83,7 +81,7 @@ public final class Sweeper {
                 : FASTEST_PACE;
     }
 
-    /** Proposes the next batch, of about so many objects unless it is behind. Returns whether it did any work. */
+    /** Proposes the next batch, of about so much work unless it is behind. Returns whether it did any work. */
     public boolean slice(int budget, long nowNs, Alarm alarm) {
         if (state.phase() == Phase.SWEEPING && cycle != state.cycle()) begin(nowNs);
         if (!isSweeping || batcher.isAhead()) return false;
@@ -92,11 +90,10 @@ public final class Sweeper {
             isSweeping = false;
             return false;
         }
-        long earned =
-                Math.max((nowNs - proposedNs) / NS_PER_OBJECT, (long) (pace * (heap.allocated() - allocatedThen)));
+        long earned = Math.max((nowNs - proposedNs) / NS_PER_WORK, (long) (pace * (heap.allocated() - allocatedThen)));
         long due = Math.min(proposed, budget);
         if (earned < due) {
-            alarm.ringWithin((due - earned) * NS_PER_OBJECT, nowNs);
+            alarm.ringWithin((due - earned) * NS_PER_WORK, nowNs);
             return false;
         }
         if (!batcher.seek()) {
@@ -104,19 +101,15 @@ public final class Sweeper {
             isSweeping = !proposeEnd(Phase.SWEPT);
             return !isSweeping;
         }
-        Writer record = GcLogRecord.SWEEP.begin(log, 12 + 8 * SweepBatcher.MAX_WORDS);
+        Writer record = GcLogRecord.SWEEP.begin(log, 16);
         if (record == null) return false;
-        record.i64(cycle).i32(batcher.nextWord());
+        record.i64(cycle).i32(batcher.nextSlot());
         int wanted = Math.clamp(earned, budget, MAX_BUDGETS_IN_A_BATCH * budget);
-        proposed = 0;
         proposedNs = nowNs;
         allocatedThen = heap.allocated();
-        while (proposed < wanted && batcher.hasRoom()) {
-            long word = batcher.take();
-            record.i64(word);
-            proposed += Long.bitCount(word);
-        }
-        proposed += batcher.largeBytes() / LARGE_BYTES_PER_OBJECT;
+        while (batcher.work() < wanted && batcher.hasRoom()) batcher.take();
+        proposed = batcher.work();
+        record.i32(batcher.nextSlot());
         batcher.propose();
         return true;
     }

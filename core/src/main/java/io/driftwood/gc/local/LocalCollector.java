@@ -13,6 +13,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.LongQueue;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
@@ -39,7 +40,7 @@ public final class LocalCollector implements Tracer.Policy {
     /** Two of the widest objects, and a full outbox. */
     private static final int MAX_POSTPONED = 5 << 17;
 
-    private static final int MAX_FREES = 256;
+    private static final int MAX_BATCH_WORK = 256;
     private static final int BATCHES_IN_FLIGHT = 8;
 
     private final Heap heap;
@@ -55,7 +56,7 @@ public final class LocalCollector implements Tracer.Policy {
     /** References that this pass has yet to shade. It can't end before it has (L6). */
     private final LongQueue postponed = new LongQueue();
 
-    /** One did not fit there, so this pass must free nothing. */
+    /** An edge has gone that this pass could not take note of, so it must free nothing. */
     private boolean hasMissedOne;
 
     /** L1. No other shard can point to these. They were all allocated under this leader, which is L4. */
@@ -149,7 +150,12 @@ public final class LocalCollector implements Tracer.Policy {
     public void shadeLater(long ref) {
         if (stage != Stage.TRACING || !heap.isLocal(ref)) return;
         if (postponed.size() < MAX_POSTPONED) postponed.add(ref);
-        else hasMissedOne = true;
+        else abandonTrace();
+    }
+
+    /** L6: edges are going unseen, and one of them may be this trace's only path to a live object. */
+    public void abandonTrace() {
+        if (stage == Stage.TRACING) hasMissedOne = true;
     }
 
     /** Something may have become garbage. */
@@ -178,7 +184,7 @@ public final class LocalCollector implements Tracer.Policy {
                 trace(budget, nowNs);
                 yield true;
             }
-            case FREEING -> !batcher.isAhead() && proposeFrees(Math.min(budget, MAX_FREES), nowNs);
+            case FREEING -> !batcher.isAhead() && proposeFrees(Math.min(budget, MAX_BATCH_WORK), nowNs);
         };
     }
 
@@ -252,14 +258,14 @@ public final class LocalCollector implements Tracer.Policy {
             rest(nowNs);
             return true;
         }
-        Writer record = GcLogRecord.FREE.begin(log, 8 * (budget + 64));
+        Writer record = GcLogRecord.FREE.begin(log, RefWord.BYTES * budget);
         if (record == null) return false;
-        for (int stop = found + budget; found < stop && batcher.hasRoom(); ) {
-            int first = 64 * batcher.nextWord();
-            for (long word = batcher.take(); word != 0; word &= word - 1, found++) {
-                // With its generation: a sweep may free the slot, and a request fill it, before this is applied.
-                record.i64(heap.refAt(first + Long.numberOfTrailingZeros(word)));
-            }
+        while (batcher.work() < budget && batcher.hasRoom()) {
+            int word = batcher.nextWord();
+            // With its generation: a sweep may free a slot, and a request fill it, before this is applied.
+            RefWord garbage = new RefWord(word, heap.generationOf(word), batcher.take());
+            found += garbage.count();
+            if (garbage.mask() != 0) garbage.write(record);
         }
         batcher.propose();
         return true;

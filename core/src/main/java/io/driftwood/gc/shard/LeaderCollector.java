@@ -140,6 +140,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     @Override
+    public void onUnseenDeletes() {
+        local.abandonTrace();
+    }
+
+    @Override
     public boolean isTracingLocally() {
         return local.isTracing();
     }

@@ -19,7 +19,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.ShardStats;
 import org.jspecify.annotations.Nullable;
 
@@ -228,32 +228,28 @@ public final class ShardCollector {
     private void sweep(Reader record) {
         if (record.i64() != state.cycle() || state.phase() != Phase.SWEEPING) return;
         int first = record.i32();
-        for (int word = first; record.hasMore(); word++) {
-            long garbage = garbage(word, record.i64());
+        int end = record.i32();
+        for (int word = first >>> 6; 64 * word < end; word++) {
+            long garbage = state.garbage(word) & Bitmap.below(word, end) & ~Bitmap.below(word, first);
+            if (garbage == 0) continue;
             counters.freedBySweeps += Long.bitCount(garbage);
-            for (; garbage != 0; garbage &= garbage - 1) free(64 * word + Long.numberOfTrailingZeros(garbage), false);
+            roots.freeing(word, garbage, false);
+            edges.sweep(word, garbage);
         }
-    }
-
-    private long garbage(int word, long unmarked) {
-        return unmarked & state.garbage(word);
     }
 
     private void freeLocally(Reader record) {
         while (record.hasMore()) {
-            long ref = record.i64();
-            int slot = Refs.slot(ref);
-            // L5, again: a cycle may have begun since the leader looked.
-            if (!heap.contains(ref) || !state.mayFreeLocally(slot)) continue;
-            if (heap.isFrozen(slot)) continue; // a rogue program has since moved what it did not hold
-            counters.freedLocally++;
-            free(slot, true);
+            RefWord found = RefWord.read(record);
+            int word = found.word();
+            // L5, again: a cycle may have begun since the leader looked. And a rogue program may have moved what it
+            // did not hold.
+            long garbage = heap.survivorsOf(found) & state.freeableLocally().word(word) & ~heap.frozenIn(word);
+            if (garbage == 0) continue;
+            counters.freedLocally += Long.bitCount(garbage);
+            roots.freeing(word, garbage, true);
+            edges.free(word, garbage);
         }
-    }
-
-    private void free(int slot, boolean locally) {
-        roots.freeing(heap.refAt(slot), locally);
-        edges.free(slot);
     }
 
     private void end(Phase outcome) {
