@@ -154,13 +154,13 @@ public final class CycleState {
         remoteSatb.dropBefore(position);
     }
 
-    public void onAllocate(int slot) {
-        if (!boundary.isNone() && !(opening && phase != Phase.SWEPT)) postOutage.set(slot);
+    public void onAllocate(int word, long bits) {
+        if (!boundary.isNone() && !(opening && phase != Phase.SWEPT)) postOutage.setAll(word, bits);
         if (phase.isOver()) return;
-        allocatedInCycle.set(slot);
+        allocatedInCycle.setAll(word, bits);
         // G1. A deposed leader may have acknowledged a mark for this object, taking it for stale.
-        if (phase == Phase.BARRIER_ON) markRoots.set(slot);
-        else allocatedBlack.set(slot);
+        if (phase == Phase.BARRIER_ON) markRoots.setAll(word, bits);
+        else allocatedBlack.setAll(word, bits);
     }
 
     /** One more of the outbox's references is about to be enqueued. */

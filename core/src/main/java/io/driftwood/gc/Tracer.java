@@ -116,9 +116,9 @@ public final class Tracer {
         return marked;
     }
 
-    /** For an object that has just been allocated. */
-    public void markBlack(int slot) {
-        marked.set(slot);
+    /** For objects that have just been allocated. */
+    public void markBlack(int word, long bits) {
+        marked.setAll(word, bits);
     }
 
     public boolean hasGrey() {

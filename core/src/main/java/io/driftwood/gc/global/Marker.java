@@ -139,8 +139,8 @@ public final class Marker implements Tracer.Policy {
         return outbox != null && state.phase() == Phase.TRACING;
     }
 
-    public void onAllocate(int slot) {
-        if (outbox != null) tracer.markBlack(slot);
+    public void onAllocate(int word, long bits) {
+        if (outbox != null) tracer.markBlack(word, bits);
     }
 
     public void onMarkRoot(int slot) {

@@ -131,8 +131,9 @@ public final class ClientRootSet {
         return update.exportAll() || update.sentCount() > 0;
     }
 
+    /** As {@link LocalCollector#export}. */
     private void export(long ref) {
-        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
+        if (heap.isLocal(ref)) unexported.clear(Refs.slot(ref));
     }
 
     private void exportAll() {

@@ -133,13 +133,14 @@ public final class LocalCollector implements Tracer.Policy {
         }
     }
 
+    /** To check the generation would be a cache miss. A stale reference only leaves a newer object to the global mark. */
     public void export(long ref) {
-        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
+        if (heap.isLocal(ref)) unexported.clear(Refs.slot(ref));
     }
 
-    public void onAllocate(int slot) {
-        unexported.set(slot);
-        if (stage != Stage.RESTING) tracer.markBlack(slot);
+    public void onAllocate(int word, long bits) {
+        unexported.setAll(word, bits);
+        if (stage != Stage.RESTING) tracer.markBlack(word, bits);
     }
 
     public void onDelete(long ref) {

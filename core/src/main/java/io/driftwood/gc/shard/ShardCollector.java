@@ -69,15 +69,15 @@ public final class ShardCollector {
     }
 
     public void onAllocate(int slot) {
-        state.onAllocate(slot);
-        if (leader == null) return;
-        leader.marker.onAllocate(slot);
-        leader.local.onAllocate(slot);
+        onAllocate(slot >>> 6, 1L << slot);
     }
 
     /** Colours these slots of a word, which have just been leased. */
     public void onAllocate(int word, long bits) {
-        for (; bits != 0; bits &= bits - 1) onAllocate(64 * word + Long.numberOfTrailingZeros(bits));
+        state.onAllocate(word, bits);
+        if (leader == null) return;
+        leader.marker.onAllocate(word, bits);
+        leader.local.onAllocate(word, bits);
     }
 
     public EdgeWriter edges() {
