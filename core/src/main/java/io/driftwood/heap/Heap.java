@@ -298,7 +298,11 @@ public final class Heap {
     /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
     public boolean isBlank(long ref) {
         int slot = Refs.slot(ref);
-        return contains(ref) && (blanksIn(slot >>> 6) & (1L << slot)) != 0;
+        return isLocal(ref) && isBlankAt(slot) && cells.generation(slot) == Refs.generation(ref);
+    }
+
+    private boolean isBlankAt(int slot) {
+        return slot >>> 6 < words() && (blanksIn(slot >>> 6) & (1L << slot)) != 0;
     }
 
     /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
@@ -308,9 +312,26 @@ public final class Heap {
 
     /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
     public void fill(int slot, byte[] image, int at, int size) {
-        if (!isLive(slot) || (blanksIn(slot >>> 6) & (1L << slot)) == 0)
-            throw new HeapAccessException("a fill of slot " + slot + ", which is no blank");
-        replace(slot, image, at, size);
+        if (!isBlankAt(slot)) throw new HeapAccessException("a fill of slot " + slot + ", which is no blank");
+        int word = slot >>> 6;
+        long bit = 1L << slot;
+        int room = cells.room(word);
+        boolean staysInRun = size <= room && (cells.indirect(word) & bit) == 0;
+        if (!staysInRun || isBlankImage(image, at, size)) {
+            replace(slot, image, at, size);
+            return;
+        }
+        // Nearly every object is made here, on each member, so this does only what a blank in a run needs.
+        beforeChange(word, bit, bit);
+        tally.fill(word, bit, room);
+        StoredImages.put(cells.cell(slot) + Tags.BYTES, room, image, at, size);
+    }
+
+    /** H3: it also checks the image. */
+    private static boolean isBlankImage(byte[] image, int at, int size) {
+        if (!ObjectLayout.isValid(image, at, size))
+            throw new HeapAccessException("a malformed image of " + size + " bytes");
+        return ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
     }
 
     /** Returns the old value. */
@@ -343,12 +364,10 @@ public final class Heap {
     /** Gives the object a new image. */
     public void replace(int slot, byte[] image, int at, int size) {
         requireLive(slot);
-        if (!ObjectLayout.isValid(image, at, size))
-            throw new HeapAccessException("a malformed image of " + size + " bytes");
+        boolean isBlank = isBlankImage(image, at, size);
         int word = slot >>> 6;
         long bit = 1L << slot;
         beforeChange(word, bit, bit);
-        boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
         int oldRoom = cells.size(slot);
         long address = cells.image(slot);
         int room = isBlank ? Cells.NO_ROOM : roomFor(size, address, oldRoom);

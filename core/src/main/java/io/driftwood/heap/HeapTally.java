@@ -50,7 +50,11 @@ final class HeapTally {
         bytes -= (long) Long.bitCount(bits) * claim(cellBytes);
         if (cellBytes > SizeClasses.MAX_CELL_BYTES) large.clearAll(word, bits);
         long blankBits = words.get(Words.BLANK, word) & bits;
-        if (blankBits == 0) return;
+        if (blankBits != 0) fill(word, blankBits, cellBytes);
+    }
+
+    /** These are blanks no longer. */
+    void fill(int word, long blankBits, int cellBytes) {
         words.clearBits(Words.BLANK, word, blankBits);
         addBlanks(-Long.bitCount(blankBits), cellBytes);
     }
