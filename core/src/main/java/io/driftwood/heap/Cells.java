@@ -39,6 +39,9 @@ final class Cells {
     private final Pages pages;
     private final Bitmap live;
 
+    /** Only so that the compiler cannot drop loads that are made to fill the cache. */
+    long fetched;
+
     Cells(Words words, Pages pages, Bitmap live) {
         this.words = words;
         this.pages = pages;
@@ -54,6 +57,14 @@ final class Cells {
     /** As {@link #cell}, for any slot. */
     long cellOrFree(int slot) {
         return live.get(slot) ? cell(slot) : FREE_CELL;
+    }
+
+    /** Loads what {@link #cellOrFree} needs of these slots, which exist. That is too long a loop for its misses to overlap. */
+    void fetchWords(long[] slots, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += words.get(Words.GEOMETRY, (int) slots[i] >>> 6);
+        for (int i = 0; i < count; i++) sum += live.word((int) slots[i] >>> 6);
+        fetched = sum;
     }
 
     private static int stride(long geometry) {

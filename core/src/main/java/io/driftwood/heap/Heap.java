@@ -167,6 +167,7 @@ public final class Heap {
 
     /** Turns slots into addresses. That reads their cells, so it also fetches the objects that lie in runs. */
     void locate(long[] each, int count) {
+        cells.fetchWords(each, count);
         for (int i = 0; i < count; i++) each[i] = cells.cellOrFree((int) each[i]);
         touch(each, count);
         for (int i = 0; i < count; i++) each[i] = cells.imageIn(each[i]);
