@@ -22,6 +22,9 @@ final class Cells {
     /** The room in each cell of a table. It is also the size of a blank that has no class. */
     static final int NO_ROOM = 0;
 
+    /** A run with more objects than this wastes less than the fifth that the {@link Compactor} tolerates. */
+    static final int MAX_IN_SPARSE_RUN = 52;
+
     private static final int TABLE_STRIDE = Long.BYTES;
     private static final int STRIDE_BITS = 10;
     private static final int PLACE_SHIFT = 28;
@@ -86,6 +89,18 @@ final class Cells {
         return stride(words.get(Words.GEOMETRY, word)) == strideFor(room);
     }
 
+    boolean hasAny(int word) {
+        return words.get(Words.GEOMETRY, word) != 0;
+    }
+
+    /** Whether a run of this size would be worth having, once the word's free slots had been filled. */
+    boolean couldFillRun(int word, int size) {
+        int direct = 64;
+        for (long bits = live.word(word); bits != 0; bits &= bits - 1)
+            if (size(64 * word + Long.numberOfTrailingZeros(bits)) != size) direct--;
+        return direct > MAX_IN_SPARSE_RUN;
+    }
+
     long indirect(int word) {
         return words.get(Words.INDIRECT, word);
     }
@@ -114,20 +129,21 @@ final class Cells {
         return isDirect(start) ? room(slot >>> 6) : pages.cellBytesAt(start >>> PLACE_SHIFT);
     }
 
-    /** Puts blanks of the word's own size in these free cells. */
-    void putBlanks(int word, long bits, int generation) {
+    /** Puts blanks of this size in these free cells. */
+    void putBlanks(int word, long bits, int generation, int size) {
+        boolean areDirect = size != NO_ROOM && size == room(word);
         long first = cell(64 * word);
-        long stride = stride(words.get(Words.GEOMETRY, word));
-        for (long left = bits; left != 0; left &= left - 1) {
-            long cell = first + stride * Long.numberOfTrailingZeros(left);
-            if (stride == TABLE_STRIDE) {
-                Memory.putLong(cell, pointer(Pages.BLANK, generation));
-            } else {
+        for (; bits != 0; bits &= bits - 1) {
+            int bit = Long.numberOfTrailingZeros(bits);
+            if (areDirect) {
+                long cell = first + (long) strideFor(size) * bit;
                 Memory.putInt(cell, generation);
                 Memory.putLong(cell + Tags.BYTES, BLANK_HEADER);
+            } else {
+                long image = place(64 * word + bit, generation, size);
+                if (size != NO_ROOM) Memory.putLong(image, BLANK_HEADER);
             }
         }
-        if (stride == TABLE_STRIDE) words.setBits(Words.INDIRECT, word, bits);
     }
 
     private static long pointer(long place, int generation) {

@@ -8,9 +8,6 @@ import java.util.function.IntConsumer;
  * from. The second empties the pages that are sparse then.
  */
 final class Compactor {
-    /** A run with more objects than this wastes less than the fifth that is tolerated. */
-    private static final int MAX_IN_SPARSE_RUN = 52;
-
     private static final int SLICE_BYTES = 48 << 10;
 
     /** What it counts as, in bytes copied, to look at a word or an object. */
@@ -93,7 +90,7 @@ final class Compactor {
             cells.drop(word);
             return 8 * room;
         }
-        boolean isSparse = Long.bitCount(live.word(word) & ~cells.indirect(word)) <= MAX_IN_SPARSE_RUN;
+        boolean isSparse = Long.bitCount(live.word(word) & ~cells.indirect(word)) <= Cells.MAX_IN_SPARSE_RUN;
         return room != Cells.NO_ROOM && isSparse ? rebuild(word, Cells.NO_ROOM) : 0;
     }
 

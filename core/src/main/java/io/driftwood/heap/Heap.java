@@ -266,19 +266,26 @@ public final class Heap {
     public RefWord lease(int sizeClass, int most) {
         check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
         int room = SizeClasses.cellBytes(sizeClass);
+        boolean opensWord = !slots.hasOpenWord(sizeClass);
         RefWord leased = slots.take(sizeClass, most);
         int word = leased.word();
-        if (!cells.has(word, room)) {
-            beforeRebuild(word);
-            cells.rebuild(word, room);
-        }
+        if (opensWord || !cells.hasAny(word)) provideCells(word, room);
         // A snapshot may still owe the objects that were swept from these cells.
         beforeChange(word, leased.mask(), leased.mask());
-        cells.putBlanks(word, leased.mask(), leased.generation());
+        cells.putBlanks(word, leased.mask(), leased.generation(), room);
         slots.occupy(word, leased.mask());
         tally.add(word, leased.mask(), leased.mask(), room);
         allocated += leased.count();
         return leased;
+    }
+
+    /** A word that has many objects of other sizes makes do with a table, or a run's cells for those would be wasted. */
+    private void provideCells(int word, int wanted) {
+        if (cells.has(word, wanted)) return;
+        int room = cells.couldFillRun(word, wanted) ? wanted : Cells.NO_ROOM;
+        if (cells.has(word, room)) return;
+        beforeRebuild(word);
+        cells.rebuild(word, room);
     }
 
     /** What each blank of this class adds to {@link #bytes} and {@link #blankBytes}. */

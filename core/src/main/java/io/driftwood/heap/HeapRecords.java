@@ -132,7 +132,7 @@ final class HeapRecords {
             throw new MalformedException("bad slot " + slot);
         boolean isBlank = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
         int room = isBlank && leasedRoom == Cells.NO_ROOM ? leasedRoom : Math.max(leasedRoom, Pages.cellBytes(size));
-        if (!cells.has(word, cells.room(word))) cells.rebuild(word, Cells.NO_ROOM);
+        if (!cells.hasAny(word)) cells.rebuild(word, Cells.NO_ROOM);
         long address = cells.place(slot, generation, room);
         if (room != Cells.NO_ROOM) StoredImages.put(address, room, image, at, size);
         slots.occupy(word, 1L << slot);

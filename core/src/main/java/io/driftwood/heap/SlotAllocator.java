@@ -20,11 +20,14 @@ import java.util.function.IntConsumer;
  * (H1), though nothing is kept for a free slot.
  */
 final class SlotAllocator {
-    /** A word with fewer free slots is not worth opening. They stay idle, which is about 4% of a heap under churn. */
+    /** A word with fewer free slots is not worth opening. Under churn that leaves about a thousandth of a heap idle. */
     private static final int MIN_FREE = 6;
 
-    /** To give a word to another class moves its objects out of its run, so it must be at least half free. */
-    private static final int MIN_FREE_TO_CHANGE_CLASS = 32;
+    /** To give a word to another class moves its objects out of its run, so it must be at least a quarter free. */
+    private static final int MIN_FREE_TO_CHANGE_CLASS = 16;
+
+    /** With this many slots of each word in use, on average, a class that needs more is given a new word. */
+    private static final int MIN_LIVE_TO_GROW = 56;
 
     private static final int MAX_WORDS = Refs.MAX_SLOTS / 64;
     private static final int LAST_COUNT = (1 << Refs.COUNT_BITS) - 1;
@@ -90,9 +93,13 @@ final class SlotAllocator {
         Arrays.fill(fresh, 0);
     }
 
+    boolean hasOpenWord(int sizeClass) {
+        return fresh[sizeClass] != 0;
+    }
+
     /** Chooses from 1 to {@code most} slots. The caller must {@link #occupy} them before it asks again. */
     RefWord take(int sizeClass, int most) {
-        if (fresh[sizeClass] == 0) open(choose(sizeClass), sizeClass);
+        if (!hasOpenWord(sizeClass)) open(choose(sizeClass), sizeClass);
         long left = most >= Long.bitCount(fresh[sizeClass]) ? 0 : fresh[sizeClass];
         for (int i = 0; i < most && left != 0; i++) left &= left - 1;
         long taken = fresh[sizeClass] & ~left;
@@ -107,7 +114,7 @@ final class SlotAllocator {
         int word = withRoom[sizeClass].lowest();
         if (word < 0) word = empty.lowest();
         // Without this, each class that was once in use would keep the slots that it had at its peak.
-        if (word < 0 && liveCount < 32 * (words.count() - SizeClasses.COUNT)) word = sparse.lowest();
+        if (word < 0 && liveCount < MIN_LIVE_TO_GROW * (words.count() - SizeClasses.COUNT)) word = sparse.lowest();
         if (word < 0 && words.count() == MAX_WORDS) word = notFull.lowest();
         if (word >= 0) return word;
         check(words.count() < MAX_WORDS, "nothing is allocated when the slots have run out");

@@ -22,6 +22,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that are leased by the word, lie in runs, and are freed by bitmap. */
 class RunsTest {
@@ -57,9 +59,12 @@ class RunsTest {
         assertEquals(List.of(0L, 0L, 0L), List.of(heap.bytes(), heap.blankBytes(), heap.blanks()));
     }
 
-    @Test
-    void aSmallObjectStillTakesAtMost84BytesAfterLongChurn() {
-        try (Churn churn = new Churn(20_000, 64)) {
+    @ParameterizedTest
+    @ValueSource(ints = {24, 64, 200})
+    void aSmallObjectTakesAtMost84BytesAfterLongChurnWhateverSizeCameBefore(int formerBytes) {
+        try (Churn churn = new Churn(20_000, formerBytes)) {
+            churn.cycles(20);
+            churn.setFieldBytes(64);
             churn.cycles(150);
             churn.audit();
             double each = (double) churn.heap.residentBytes() / churn.heap.objects();

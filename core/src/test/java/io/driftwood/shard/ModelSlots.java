@@ -37,11 +37,11 @@ final class ModelSlots {
 
     private RefWord openWord(int sizeClass, BitSet live) {
         long[] used = Arrays.copyOf(live.toLongArray(), words.size() + 1);
-        boolean isMostlyFree = live.cardinality() < 32 * (words.size() - SizeClasses.COUNT);
+        boolean hasSpare = live.cardinality() < 56 * (words.size() - SizeClasses.COUNT);
         int word = first(List.of(
                 each -> words.get(each).sizeClass == sizeClass && Long.bitCount(used[each]) <= 58,
                 each -> used[each] == 0,
-                each -> isMostlyFree && Long.bitCount(used[each]) <= 32));
+                each -> hasSpare && Long.bitCount(used[each]) <= 48));
         if (word == words.size()) words.add(new Word(sizeClass, 0));
         words.set(word, new Word(sizeClass, words.get(word).generation + 1));
         open.values().removeIf(other -> other.word() == word);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole cycle passes while a local collection is tracing, and its sweep frees an object that is still grey there. */
@@ -70,10 +72,13 @@ class SweepUnderLocalTraceTest {
         assertOutlivesACycle(oldPlan, newPlan, shipment);
     }
 
-    /** Its edges are shaded later. Those of four such objects are too many to keep, and the pass is given up. */
+    /**
+     * The edges that a write takes from one are shaded later. Those of four such objects are too many to keep, and the
+     * pass is given up, as it is for a sweep.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void whatOnlyAWideObjectLedToIsStillKept(int count) {
+    @CsvSource({"1, true", "4, true", "1, false", "4, false"})
+    void whatOnlyAWideObjectLedToIsStillKept(int count, boolean isSwept) {
         fillWithLiveObjects(100_000);
         long shipment = rig.allocate();
         long filler = rig.allocate();
@@ -90,7 +95,13 @@ class SweepUnderLocalTraceTest {
 
         long newPlan = rig.allocate(getRef(wide[count - 1]));
         rig.setRoot(newPlan);
-        assertOutlivesACycle(wide[count - 1], newPlan, shipment);
+        if (isSwept) {
+            assertOutlivesACycle(wide[count - 1], newPlan, shipment);
+        } else {
+            for (long each : wide)
+                rig.results(new Writer().code(Op.SET_IMAGE).i64(each).i64(ObjectLayout.header(0, 0, 0, 0)));
+            assertOutlivesTheLocalTrace(newPlan, shipment);
+        }
     }
 
     private void beginLocalCollection(int turns) {
@@ -113,7 +124,10 @@ class SweepUnderLocalTraceTest {
         while (rig.poll().phase() != Phase.SWEPT) turns(1);
         assertFalse(rig.leader.contains(oldPlan));
         assertTrue(rig.leader.contains(shipment), "the cycle keeps the shipment");
+        assertOutlivesTheLocalTrace(newPlan, shipment);
+    }
 
+    private void assertOutlivesTheLocalTrace(long newPlan, long shipment) {
         rig.collects = true;
         rig.settle();
         assertArrayEquals(new long[] {shipment}, rig.follower.edges(newPlan));
