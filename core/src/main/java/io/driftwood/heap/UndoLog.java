@@ -43,8 +43,8 @@ public final class UndoLog {
         this.heap = heap;
     }
 
-    public long create() {
-        long ref = heap.create();
+    public long create(int sizeClass) {
+        long ref = heap.create(sizeClass);
         add(Change.CREATE, Refs.slot(ref), 0, 0);
         return ref;
     }

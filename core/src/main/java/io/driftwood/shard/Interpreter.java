@@ -244,11 +244,7 @@ final class Interpreter {
 
     private void write(Op op, boolean first) {
         switch (op) {
-            case ALLOCATE -> {
-                long ref = operands.nextNew();
-                operands.fill(Refs.slot(ref), in);
-                results.ref(ref);
-            }
+            case ALLOCATE -> results.ref(operands.allocate(in));
             case GROW -> grow(writable());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());

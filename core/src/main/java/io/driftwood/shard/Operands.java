@@ -10,6 +10,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import java.util.Arrays;
 
 /** Reads the references in one request, turning names into the objects that it creates. */
@@ -44,16 +45,17 @@ final class Operands {
         if (made > allocated) throw new RequestFailure("the request names an object that it does not create");
     }
 
-    /** The blank object for the next ALLOCATE or OPEN_CHANNEL to fill. */
+    /** The blank object for an OPEN_CHANNEL to fill. */
     long nextNew() {
-        return make(allocated++);
+        return make(allocated++, SizeClasses.UNSIZED);
     }
 
-    private long make(int index) {
+    /** An object that is named before its image has come is made without a size, and so can't lie in a run. */
+    private long make(int index, int sizeClass) {
         if (index >= MAX_NAMES) throw new RequestFailure(Limit.NEW_OBJECTS.exceededBy(index + 1L));
         if (index >= named.length) named = Arrays.copyOf(named, 2 * index);
         while (made <= index) {
-            named[made] = mutator.create();
+            named[made] = mutator.create(sizeClass);
             made++;
         }
         return named[index];
@@ -93,18 +95,20 @@ final class Operands {
     }
 
     private long resolve(long ref) {
-        return Refs.isName(ref) ? make(Refs.slot(ref)) : mutator.storable(ref);
+        return Refs.isName(ref) ? make(Refs.slot(ref), SizeClasses.UNSIZED) : mutator.storable(ref);
     }
 
-    /** Gives a blank object the image that comes next in the request. */
-    void fill(int slot, Reader in) {
+    /** Makes an object of the image that comes next in the request. */
+    long allocate(Reader in) {
         int at = in.position();
         int size = Shapes.skipUserImage(in);
-        mutator.fill(slot, in.array(), at, size);
-        resolveFields(slot, in.array(), at);
+        long ref = make(allocated++, SizeClasses.of(size));
+        mutator.fill(Refs.slot(ref), in.array(), at, size);
+        resolveFields(Refs.slot(ref), in.array(), at);
+        return ref;
     }
 
-    /** The same, for an object that has an image already. */
+    /** Gives an object the image that comes next in the request, in place of its own. */
     void setImage(int slot, Reader in) {
         int at = in.position();
         int size = Shapes.skipReplacement(heap.header(slot), in);

@@ -59,6 +59,7 @@ final class HostileRequests {
     private Writer out = new Writer();
     private int allocated;
     private int named;
+    private int sized;
     private long target;
     private boolean isBatch;
 
@@ -77,6 +78,7 @@ final class HostileRequests {
         out = new Writer();
         allocated = 0;
         named = 0;
+        sized = 0;
         isBatch = kind == FrameKind.WRITE ? random.nextInt(8) >= commitShare : !isWild();
         if (isBatch) batch(kind);
         else transaction();
@@ -221,7 +223,7 @@ final class HostileRequests {
             case LIST_ROOTS -> () -> rootName().i32(number(5));
             case SET_ROOT, SWAP_ROOT -> () -> rootName().i64(value());
             case CAS_ROOT -> () -> rootName().i64(expected()).i64(value());
-            case ALLOCATE -> () -> object(++allocated).write(out);
+            case ALLOCATE -> this::allocate;
             case ADD_WITHIN -> this::addWithin;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
@@ -253,6 +255,12 @@ final class HostileRequests {
         int edges = random.nextInt(5);
         target(_ -> true).u8(random.nextInt(4)).u16(edges);
         edges(edges);
+    }
+
+    /** An object that has not been named yet takes its slot from a word of its own size class. */
+    private void allocate() {
+        if (named <= allocated) sized++;
+        object(++allocated).write(out);
     }
 
     private void setImage() {
@@ -354,7 +362,8 @@ final class HostileRequests {
         int choice = random.nextInt(10);
         if (isWild()) target = anyRef();
         else if (choice < 2 && allocated > 0) target = Refs.name(random.nextInt(allocated));
-        else if (choice < 5 && named > allocated) target = model.state.predict(random.nextInt(allocated, named));
+        else if (choice < 5 && named > allocated)
+            target = model.state.predict(random.nextInt(allocated, named) - sized);
         else if (choice < 7 || out.length() == 1 || !isBatch && Refs.isName(target)) target = existing(wanted);
         return out.i64(target);
     }

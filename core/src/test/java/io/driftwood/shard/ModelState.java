@@ -104,7 +104,14 @@ final class ModelState {
     }
 
     long create() {
-        RefWord one = lease(SizeClasses.UNSIZED, 1);
+        return create(SizeClasses.UNSIZED);
+    }
+
+    /** There must be room for a blank of any class. */
+    long create(int sizeClass) {
+        charge(8 + ObjectLayout.BLANK_BYTES);
+        charge(-8 - ObjectLayout.BLANK_BYTES);
+        RefWord one = lease(sizeClass, 1);
         return one.ref(Rig.SHARD, Long.numberOfTrailingZeros(one.mask()));
     }
 

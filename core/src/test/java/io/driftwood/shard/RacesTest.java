@@ -146,7 +146,7 @@ class RacesTest {
     void q2AStaleEdgeInOldGarbageKeepsNoNewObject() {
         OutageBoundary boundary = new OutageBoundary(1, new int[0], new int[] {9});
         int[] shards = {Rig.SHARD, Rig.OTHER_SHARD};
-        long nextSlot = rig.allocate() + (2L << Refs.GENERATION_BITS);
+        long nextSlot = rig.allocate() + (1L << Refs.GENERATION_BITS);
         Writer save =
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(nextSlot + 1);

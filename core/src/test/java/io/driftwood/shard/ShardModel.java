@@ -14,6 +14,7 @@ import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -111,7 +112,7 @@ final class ShardModel {
             case EXPECT_TYPE -> expectType(visible(), in.u16());
             case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
-            case ALLOCATE -> out.i64(fill(make(allocated++)));
+            case ALLOCATE -> out.i64(allocate());
             case EXPECT_BYTES -> expect(Arrays.equals(pick(visible().blobs()), in.bytes()));
             case ADD_WITHIN -> addWithin(addable(target()));
             case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
@@ -165,8 +166,12 @@ final class ShardModel {
     }
 
     private long make(int name) {
+        return make(name, SizeClasses.UNSIZED);
+    }
+
+    private long make(int name, int sizeClass) {
         require(name < 1 << 16);
-        while (named.size() <= name) named.add(state.create());
+        while (named.size() <= name) named.add(state.create(sizeClass));
         return named.get(name);
     }
 
@@ -351,9 +356,11 @@ final class ShardModel {
         return state.put(ref, state.get(ref).withLong(field, old + add.delta()));
     }
 
-    private long fill(long blank) {
+    private long allocate() {
         ModelObject given = ModelObject.read(in);
-        require(given.type() <= ObjectLayout.MAX_USER_TYPE && state.get(blank).type() == ObjectLayout.BLANK);
+        require(given.type() <= ObjectLayout.MAX_USER_TYPE);
+        long blank = make(allocated++, SizeClasses.of(given.bytes()));
+        require(state.get(blank).type() == ObjectLayout.BLANK);
         state.put(blank, given);
         return resolve(blank, given);
     }

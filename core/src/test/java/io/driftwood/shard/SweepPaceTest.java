@@ -20,11 +20,13 @@ class SweepPaceTest {
         "0, 1000000000, 2", // a quick mark leaves plenty of time
         "12600, 1000000000, 3.54",
         "30000, 1000000000, 6", // the next cycle is due already
-        "0, 2900000, 6" // nearly full
+        "0, 5800000, 6" // nearly full
     })
     void aSweepGoesOnlyAsFastAsItMust(int allocatedInMark, long limitBytes, double pace) {
         try (Rig rig = new Rig(limitBytes)) {
-            allocate(rig, GARBAGE);
+            // A channel is never in a run, so each counts in full.
+            for (int i = 0; i < GARBAGE; i++)
+                rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(1));
             rig.barrierOn(1);
             rig.trace(1);
             allocate(rig, allocatedInMark);
@@ -37,19 +39,33 @@ class SweepPaceTest {
     }
 
     @Test
+    void objectsInRunsGoAtFourMillionASecond() {
+        try (Rig rig = new Rig(1 << 30)) {
+            allocate(rig, GARBAGE);
+            sweepFor10Ms(rig);
+            // The first batch goes at once, and has about 16,000. The others have 4,000 each.
+            assertEquals(16_000 + 40_000, GARBAGE - rig.follower.objects().length, 4000);
+        }
+    }
+
+    @Test
     void largeObjectsGoAtHalfAGigabyteASecond() {
         try (Rig rig = new Rig(1 << 30)) {
             Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 6400, 0));
             for (int i = 0; i < 6400; i++) request.i64(0);
             for (int i = 0; i < 300; i++) rig.results(request);
-            rig.barrierOn(1);
-            rig.trace(1);
-            rig.command(new GcCommand.Sweep(1));
-            for (int step = 0; step < 1000; step++) {
-                rig.nowNs += 10_000;
-                rig.settle();
-            }
+            sweepFor10Ms(rig);
             assertEquals(100, 300 - rig.follower.objects().length, 10);
+        }
+    }
+
+    private static void sweepFor10Ms(Rig rig) {
+        rig.barrierOn(1);
+        rig.trace(1);
+        rig.command(new GcCommand.Sweep(1));
+        for (int step = 0; step < 1000; step++) {
+            rig.nowNs += 10_000;
+            rig.settle();
         }
     }
 

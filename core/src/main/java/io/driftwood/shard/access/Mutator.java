@@ -8,6 +8,7 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 
@@ -175,8 +176,12 @@ public final class Mutator {
     }
 
     public long create() {
+        return create(SizeClasses.UNSIZED);
+    }
+
+    public long create(int sizeClass) {
         if (!heap.hasRoomToCreate(mostBytes())) throw full();
-        long ref = undo.create();
+        long ref = undo.create(sizeClass);
         collector.onAllocate(Refs.slot(ref));
         return ref;
     }
