@@ -30,6 +30,13 @@ public final class Bitmap {
         return count <= 0 ? 0 : count >= 64 ? -1 : (1L << count) - 1;
     }
 
+    /** The lowest of the bits that are set, so many at most. */
+    static long lowest(long bits, int most) {
+        long others = most >= Long.bitCount(bits) ? 0 : bits;
+        for (int i = 0; i < most && others != 0; i++) others &= others - 1;
+        return bits & ~others;
+    }
+
     public boolean get(int bit) {
         return (word(bit >>> 6) & 1L << bit) != 0;
     }

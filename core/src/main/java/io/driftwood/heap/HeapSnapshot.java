@@ -15,6 +15,8 @@ import java.util.TreeMap;
 public final class HeapSnapshot {
     private static final int MAX_SMALL_BYTES = 1024;
 
+    private static final int USUAL_OBJECT_BYTES = 64;
+
     /** Past this, the objects that have saved words are written first. */
     private static final int MAX_WAITING_WORD_BYTES = 8 << 20;
 
@@ -116,19 +118,20 @@ public final class HeapSnapshot {
             int slot = words.firstKey();
             writeOwed(slot >>> 6, 1L << slot, out);
         }
-        while (cursor < endWord && out.length() < stop) writeAtCursor(out);
+        while (cursor < endWord && out.length() < stop) writeAtCursor(out, stop - out.length());
         if (cursor < endWord || copies.bytes() > 0) return true;
         abandon();
         return false;
     }
 
-    /** Writes the rest of a word, but only one of its large objects, which may come to 128 MiB in all. */
-    private void writeAtCursor(Writer out) {
+    /** Writes what fits of a word, and of its large objects only one, since they may come to 128 MiB. */
+    private void writeAtCursor(Writer out, int roomBytes) {
         boolean isBegun = begun.get(cursor);
         if (!isBegun) records.writeWord(cursor, out);
         long bits = isBegun ? owed.word(cursor) : heap.live().word(cursor);
         long large = bits & heap.largeIn(cursor);
-        long later = large & (large - 1);
+        int most = 1 + roomBytes / Math.max(cells.room(cursor), USUAL_OBJECT_BYTES);
+        long later = (large & (large - 1)) | (bits & ~Bitmap.lowest(bits, most));
         writeObjects(cursor, bits & ~later, out);
         if (later == 0) {
             cursor++;

@@ -100,10 +100,8 @@ final class SlotAllocator {
     /** Chooses from 1 to {@code most} slots. The caller must {@link #occupy} them before it asks again. */
     RefWord take(int sizeClass, int most) {
         if (!hasOpenWord(sizeClass)) open(choose(sizeClass), sizeClass);
-        long left = most >= Long.bitCount(fresh[sizeClass]) ? 0 : fresh[sizeClass];
-        for (int i = 0; i < most && left != 0; i++) left &= left - 1;
-        long taken = fresh[sizeClass] & ~left;
-        fresh[sizeClass] = left;
+        long taken = Bitmap.lowest(fresh[sizeClass], most);
+        fresh[sizeClass] &= ~taken;
         int word = openWords[sizeClass];
         end = Math.max(end, 64 * word + 64 - Long.numberOfLeadingZeros(taken));
         return new RefWord(word, Tags.generation(tag(word)), taken);
