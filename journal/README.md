@@ -100,6 +100,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Callbacks that block](blocked-loop.md) | Callbacks run at one point of the turn, where a watchdog can give the loop to another thread | Other calls are 0.1 to 0.4 s late, where they hung for good |
 | [Choosing among seeds](seeds.md) | Join the cluster that most seeds answer for, and give up early only if most refuse | One seed of another version failed a connect |
 | [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; blocking replans did 80% of the rate of futures, in one run |
+| [Several loops in a program](client-loops.md) | A scope stays on one loop, and one that has lent handles to another closes in two steps | One client can use several cores |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 
 ## Speed and pauses

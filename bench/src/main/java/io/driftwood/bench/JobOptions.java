@@ -53,6 +53,12 @@ final class JobOptions {
     @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 0.")
     int lingerUs;
 
+    @Option(
+            names = "--planner-loops",
+            paramLabel = "N",
+            description = "The most loops that a planner's client may use. Default: 1.")
+    int plannerLoops = 1;
+
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;
 

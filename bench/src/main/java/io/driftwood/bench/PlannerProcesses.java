@@ -43,16 +43,17 @@ public final class PlannerProcesses implements AutoCloseable {
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), PlannerProcesses.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
-            command.add(Integer.toString(options.lingerUs));
+            command.addAll(List.of(Integer.toString(options.lingerUs), Integer.toString(options.plannerLoops)));
             start(command);
         }
     }
 
-    /** One planner. The arguments are the seeds, the credentials' directory or "", the job, the clock, the linger. */
+    /** One planner. The arguments are the seeds, the credentials' directory or "", the job, the clock, the linger, the loops. */
     public static void main(String[] args) throws InterruptedException {
         endWithParentOrFailure();
         Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
-        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS));
+        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS))
+                .loops(Integer.parseInt(args[5]));
         Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls of a {@link Scope}, as futures. See there for what each does.
  *
- * <p>Futures complete on the client's one loop thread, so what is chained to them runs there: it is the fastest place
+ * <p>Futures complete on the client's loop, or one of its {@link Options#loops(int) loops}, so what is chained to them runs there: it is the fastest place
  * to make the next call, and it should never block. If it does, other calls wait for up to 0.4 s, and then go on without it
  * on other threads. A mistake that shows at once, such as a closed handle, is thrown;
  * anything else fails the future. Calls that are in flight together may take effect in any order, except sends to one
@@ -256,7 +256,7 @@ public final class AsyncScope {
         Ref neighbour = destination.neighbour == null ? object : destination.neighbour;
         engine.checkOwns(neighbour);
         return start(object, promise, () -> {
-            if (neighbour.owner.rootSet.isReleased()) promise.failed(HandleOwner.CLOSED);
+            if (engine.isReleased(neighbour.owner)) promise.failed(HandleOwner.CLOSED);
             else program.migrate(object.id, where, deadlineNs, promise);
         });
     }
@@ -274,8 +274,8 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> send(Ref channel, Draft message) {
-        ClientCall call = call();
-        program.keepInOrder(call, channel.id());
+        ClientCall call = new ClientCall(owner.forChannels(), timeoutNs(), 32);
+        engine.first.program.keepInOrder(call, channel.id());
         return new Batch(call, Place.anywhere()).sendMessage(channel, message).commitAsync();
     }
 
@@ -285,7 +285,7 @@ public final class AsyncScope {
 
     <T> CompletableFuture<Optional<T>> receive(
             Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
-        return new ReceiveCall.Acknowledging<>(owner.forNext(), readRest)
+        return new ReceiveCall.Acknowledging<>(owner.forChannels(), readRest)
                 .start(channel, LeaseTerms.untimed(channel.id), Options.nanos(timeout), timeoutNs());
     }
 
@@ -311,7 +311,7 @@ public final class AsyncScope {
         long leaseMs = Math.max(1, Options.nanos(Options.positive(leaseTime, "lease time")) / 1_000_000);
         if (leaseMs > Limit.MESSAGE_LEASE_MS.max())
             throw new BadArgumentException(Limit.MESSAGE_LEASE_MS.exceededBy(leaseMs));
-        HandleOwner holder = owner.forNext();
+        HandleOwner holder = owner.forChannels();
         ReceiveCall<R> call = new ReceiveCall.Leasing<>(
                 holder,
                 all -> result.apply(all.stream()
@@ -377,7 +377,7 @@ public final class AsyncScope {
         engine.checkOwns(object);
         engine.start(
                 () -> {
-                    if (object.owner.rootSet.isReleased()) promise.failed(HandleOwner.CLOSED);
+                    if (engine.isReleased(object.owner)) promise.failed(HandleOwner.CLOSED);
                     else work.run();
                 },
                 promise);

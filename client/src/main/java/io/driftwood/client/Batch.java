@@ -62,6 +62,8 @@ public final class Batch {
 
     Result<Ref> create(Ref declared, Draft fields) {
         if (declared.id != Refs.NULL) throw new BadArgumentException("the handle has been allocated already");
+        if (declared.owner.engine != call.owner.engine)
+            throw new BadArgumentException("the handle was declared by another scope's batch");
         withParts(fields).writeTo(begin(Op.ALLOCATE));
         if (created.isEmpty()) created = new ArrayList<>();
         declared.id = Refs.name(created.size());

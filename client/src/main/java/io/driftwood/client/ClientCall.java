@@ -158,7 +158,7 @@ class ClientCall extends Request implements Runnable {
     @Override
     public void run() {
         boolean closed = false;
-        if (lenders != null) for (HandleOwner lender : lenders) closed |= lender.rootSet.isReleased();
+        if (lenders != null) for (HandleOwner lender : lenders) closed |= owner.engine.isReleased(lender);
         if (closed || owner.rootSet.isReleased()) onFailure(HandleOwner.CLOSED);
         else owner.submitFirst(this, dueNs);
         lenders = null;

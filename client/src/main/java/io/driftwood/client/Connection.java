@@ -3,57 +3,66 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
-import io.driftwood.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An engine and the loop that runs it: our own thread and sockets, or the loop of whoever embeds the client. */
+/** A program's engines and the loops that run them: our own threads and sockets, or the loops of whoever embeds the client. */
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
     private static final long BRIEF_NS = 200_000_000;
 
+    /** The first. */
     final Engine engine;
-    private final @Nullable EventLoop ownLoop;
-    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    private final @Nullable OwnLoops ownLoops;
+    private final CompletableFuture<Void> closed;
     /** Completes once its program has closed, which is just before its loop stops. */
     final CompletableFuture<Void> left = new CompletableFuture<>();
 
-    Connection(Engine engine, @Nullable EventLoop ownLoop) {
+    /** On somebody else's loop. */
+    Connection(Engine engine) {
         this.engine = engine;
-        this.ownLoop = ownLoop;
+        ownLoops = null;
+        closed = new CompletableFuture<>();
+    }
+
+    private Connection(Options options, Link.Role role) {
+        ownLoops = new OwnLoops(options, role, this::failed);
+        engine = ownLoops.first;
+        closed = ownLoops.stopped;
     }
 
     static Connection open(Options options, Link.Role role) {
-        EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
-        Engine engine = new Engine(options, loop, loop, loop::wake, loop);
-        loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
-        if (options.addresses != null) loop.rememberIn(options.addresses);
-        loop.pollWhile(engine.waiters::isWorthPolling);
-        loop.spaceTurns(() -> engine.program.isBusy() ? options.lingerNs : 0).start(() -> engine);
-        Connection connection = new Connection(engine, loop);
-        var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
-        return connection;
+        return new Connection(options, role);
     }
 
-    private void stopped(@Nullable Throwable thrown) {
-        if (thrown != null) {
-            LOG.error("the client's loop has failed", thrown);
-            engine.program.close(
-                    new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
-            engine.stop();
+    /** A program can't report what a dead loop held, so it ends with any of them. */
+    private void failed(Engine broken, Throwable thrown) {
+        LOG.error("the client's loop has failed", thrown);
+        CallFailure why = new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown);
+        broken.program.close(why, () -> {});
+        broken.stop();
+        if (broken == broken.first) {
+            stopOthers(broken);
             left.complete(null);
+        } else {
+            engine.post(() -> engine.program.close(why, this::leave));
         }
-        closed.complete(null);
+    }
+
+    /** Once the program has joined, it may have more loops. */
+    void joined() {
+        if (ownLoops != null) engine.post(ownLoops::followLoad);
     }
 
     boolean hasOwnLoop() {
-        return ownLoop != null;
+        return ownLoops != null;
     }
 
     long packetsSent() {
-        return ownLoop == null ? 0 : ownLoop.traffic().packetsSent();
+        return ownLoops == null ? 0 : ownLoops.packetsSent();
     }
 
     CompletableFuture<Void> closeAsync() {
@@ -62,10 +71,22 @@ final class Connection {
     }
 
     private void leave() {
+        stopOthers(engine);
         engine.stop();
         left.complete(null);
-        if (ownLoop == null) closed.complete(null);
-        else ownLoop.close();
+        if (ownLoops == null) closed.complete(null);
+        else ownLoops.stop(engine);
+    }
+
+    /** Each has been told to end before this. */
+    private void stopOthers(Engine first) {
+        for (Engine other : first.all.members()) {
+            if (other == first) continue;
+            other.post(() -> {
+                other.stop();
+                if (ownLoops != null) ownLoops.stop(other);
+            });
+        }
     }
 
     /** Completes once the loop has done all that was asked of it before, or its program has closed. */
@@ -77,7 +98,7 @@ final class Connection {
 
     void close() {
         CompletableFuture<Void> done = closeAsync();
-        if (ownLoop != null && !engine.isOnLoop()) awaitEnd(done);
+        if (ownLoops != null && !engine.isOnAnyLoop()) awaitEnd(done);
     }
 
     /** After a join that has failed. If the cluster may have let it in, it stays for longer than this, in order to leave. */
@@ -85,9 +106,9 @@ final class Connection {
         if (Waiter.awaitAlone(closed, BRIEF_NS)) awaitEnd(closed);
     }
 
-    /** Waits for a close, and then for the loop's thread, which is what has announced it. */
+    /** Waits for a close, and then for the loops' threads, the last of which has announced it. */
     void awaitEnd(CompletableFuture<?> close) {
         Waiter.awaitAlone(close, () -> {});
-        if (ownLoop != null) ownLoop.awaitThread();
+        if (ownLoops != null) ownLoops.awaitThreads();
     }
 }

@@ -91,7 +91,25 @@ public final class Driftwood implements AutoCloseable {
             Options options, Loop loop, Network network, Runnable wake, Consumer<CompletableFuture<?>> block) {
         Engine engine = new Engine(options, loop, network, wake, null);
         engine.block = block;
-        return new Embedded(engine, join(new Connection(engine, null), options));
+        return new Embedded(engine, join(new Connection(engine), options));
+    }
+
+    /**
+     * Gives an embedded client one more loop, which takes its share of new scopes. Call it on the first, whose clock the new one must share.
+     *
+     * @return what the new loop must drive
+     * @throws ClosedException if the program has ended
+     */
+    public Actor embedLoop(Loop loop, Network network, Runnable wake) {
+        Engine first = engine();
+        if (membership.current().connection().hasOwnLoop())
+            throw new BadArgumentException("only an embedded client can be given a loop; use Options.loops");
+        Options.checkLoops(first.all.members().size() + 1);
+        if (!first.program.isRunning()) throw new ClosedException("the program has ended", false);
+        Engine next = new Engine(membership.options, loop, network, wake, null, first);
+        next.block = first.block;
+        first.all.add(next);
+        return next;
     }
 
     private static CompletableFuture<Driftwood> join(Connection connection, Options options) {
@@ -115,7 +133,8 @@ public final class Driftwood implements AutoCloseable {
     }
 
     private Scope scope(long deadlineNs) {
-        return new Scope(HandleOwner.scoped(membership.usable(deadlineNs).engine()), deadlineNs);
+        return new Scope(
+                HandleOwner.scoped(membership.usable(deadlineNs).engine().all.next()), deadlineNs);
     }
 
     Engine engine() {
@@ -195,7 +214,7 @@ public final class Driftwood implements AutoCloseable {
 
     /** The same for whether this thread may make blocking calls. */
     public boolean mayBlock() {
-        return !engine().isOnLoop();
+        return !engine().isOnAnyLoop();
     }
 
     /** How many times it has written to a socket. Calls that are made together share these. */

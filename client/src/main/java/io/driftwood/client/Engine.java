@@ -6,6 +6,7 @@ import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.threads.DroppedHandles;
 import io.driftwood.client.internal.threads.ListenerQueue;
 import io.driftwood.client.internal.threads.Mailbox;
+import io.driftwood.client.internal.threads.Rota;
 import io.driftwood.client.internal.threads.Waiters;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
@@ -25,7 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the callers' threads to the {@link ProgramProtocol}, which only the loop may touch. */
+/** Joins the callers' threads to one loop's {@link ProgramProtocol}, which only that loop may touch. */
 final class Engine implements Actor {
     private static final int MAX_WAITING_CALLS = Limit.WAITING_CALLS.max();
     private static final int WORK_PER_TURN = 2048;
@@ -35,13 +36,19 @@ final class Engine implements Actor {
     final Loop loop;
     final ProgramProtocol program;
     final Waiters waiters;
+    /** That of the program's first loop, which has the lease and does all the work on channels. It may be this one. */
+    final Engine first;
+    /** Those of all the program's loops. */
+    final Rota<Engine> all;
+
+    private final int index;
     private final Mailbox mailbox;
     /** Null on somebody else's loop, where the JVM's collections must not decide what happens. */
     private final @Nullable EventLoop ownLoop;
 
     private final DroppedHandles droppedHandles = new DroppedHandles();
     private final Consumer<RootSet> release = this::release;
-    private final ListenerQueue listenerQueue = new ListenerQueue();
+    private final ListenerQueue listenerQueue;
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
@@ -62,13 +69,39 @@ final class Engine implements Actor {
     private @Nullable Thread loopThread;
 
     Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable EventLoop ownLoop) {
+        this(options, loop, network, wake, ownLoop, null);
+    }
+
+    /** @param first null, unless this is for a further loop. The first must then stand still meanwhile */
+    Engine(
+            Options options,
+            Loop loop,
+            Network network,
+            Runnable wake,
+            @Nullable EventLoop ownLoop,
+            @Nullable Engine first) {
+        this.first = first == null ? this : first;
+        all = first == null ? new Rota<>(this) : first.all;
+        listenerQueue = first == null ? new ListenerQueue() : first.listenerQueue;
         this.loop = loop;
         this.ownLoop = ownLoop;
         listener = options.listener;
         mailbox = new Mailbox(wake);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(
-                loop, network, options.seeds, options.cluster, map -> topology = new Topology(map), this::expired);
+                loop,
+                this::post,
+                first == null ? null : first.program,
+                network,
+                options.seeds,
+                first == null ? options.cluster : first.cluster(),
+                this::mapChanged,
+                this::expired);
+        index = program.loopIndex();
+    }
+
+    private void mapChanged(ClusterMap map) {
+        if (first == this) topology = new Topology(map);
     }
 
     @Override
@@ -123,8 +156,8 @@ final class Engine implements Actor {
     }
 
     private CallFailure whyStopped() {
-        CallFailure expired = expiry;
-        return expired == null || isClientClosed.getAsBoolean() ? STOPPED : expired;
+        CallFailure expired = first.expiry;
+        return expired == null || first.isClientClosed.getAsBoolean() ? STOPPED : expired;
     }
 
     CallFuture<Void> after(long delayNs) {
@@ -200,27 +233,43 @@ final class Engine implements Actor {
         droppedHandles.keepFor(holder, kept);
     }
 
-    /** Throws unless the handle is open, names an object, and is this client's. */
+    /** Throws unless the handle is open, names an object, and is this client's. Work with it may then be posted to this loop. */
     void checkOwns(Ref handle) {
         handle.owner.checkOpen();
         if (handle.isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
         if (handle.owner.engine == this) return;
-        CallFailure expired = expiry != null ? expiry : handle.owner.engine.expiry;
+        Engine other = handle.owner.engine.first;
+        if (other == first) {
+            borrow(handle.owner);
+            return;
+        }
+        CallFailure expired = first.expiry != null ? first.expiry : other.expiry;
         if (expired != null) throw new ExpiredException(expired.message(), false);
         throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
     }
 
-    /** On the loop: whether the owner was closed before the present piece of work was posted. If not, its handles are still held. */
+    /** T6. From any thread, before it posts work to this loop that takes references from the owner. */
+    void borrow(HandleOwner owner) {
+        if (owner.engine != this) owner.rootSet.lendTo(index);
+    }
+
+    /** On the loop: whether the owner's closing has got here ahead of the present piece of work. If not, its handles are still held. */
     boolean isReleased(HandleOwner owner) {
-        return owner.rootSet.isReleased();
+        return owner.engine == this ? owner.rootSet.isReleased() : !owner.rootSet.isLentTo(index);
     }
 
     boolean isOnLoop() {
         return ownLoop == null ? Thread.currentThread() == loopThread : ownLoop.inLoop();
     }
 
+    boolean isOnAnyLoop() {
+        if (ownLoop == null) return first.isOnLoop();
+        return Thread.currentThread() instanceof LoopThread
+                && all.members().stream().anyMatch(Engine::isOnLoop);
+    }
+
     void checkMayBlock() {
-        if (isOnLoop())
+        if (isOnAnyLoop())
             throw new IllegalStateException("a blocking call on the client's own loop would never end; use async()");
     }
 
@@ -242,14 +291,14 @@ final class Engine implements Actor {
     }
 
     Topology topology() {
-        return topology;
+        return first.topology;
     }
 
     int nodeOf(int shard) {
-        return topology.nodeOf(shard);
+        return first.topology.nodeOf(shard);
     }
 
     long cluster() {
-        return topology.cluster;
+        return first.topology.cluster;
     }
 }

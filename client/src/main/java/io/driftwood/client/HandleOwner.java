@@ -47,6 +47,9 @@ final class HandleOwner {
     /** For one of those: the owner that it closes with. */
     private volatile @Nullable HandleOwner adopter;
 
+    /** Null until a scope of a further loop has work on channels. It closes with this one. */
+    private volatile @Nullable HandleOwner onFirstLoop;
+
     private HandleOwner(Engine engine, boolean automatic) {
         this.engine = engine;
         this.automatic = automatic;
@@ -66,7 +69,7 @@ final class HandleOwner {
 
     /** For a transaction's leases. It counts as closed once this scope is, which ends its waits, but must still be closed itself. */
     HandleOwner forLeases() {
-        HandleOwner holder = scoped(engine);
+        HandleOwner holder = scoped(engine.first);
         holder.adopter = this;
         return holder;
     }
@@ -98,6 +101,44 @@ final class HandleOwner {
         return automatic ? automatic(engine) : this;
     }
 
+    /** The same for work on channels, which is all done by the program's first loop. */
+    HandleOwner forChannels() {
+        return engine == engine.first ? forNext() : onFirstLoop();
+    }
+
+    private synchronized HandleOwner onFirstLoop() {
+        checkOpen();
+        HandleOwner part = onFirstLoop;
+        if (part == null) part = scoped(engine.first);
+        part.trace = trace;
+        onFirstLoop = part;
+        return part;
+    }
+
+    /** Who holds what this attempt's commit needs there. The attempt stays open until that has ended, and holds the rest. */
+    HandleOwner forCommitOnFirstLoop(List<Ref> borrowed) {
+        engine.first.borrow(this);
+        for (Ref handle : borrowed) engine.first.borrow(handle.owner);
+        return onFirstLoop();
+    }
+
+    /** On the loop. False if a scope has closed since it lent one of them (T1). */
+    boolean holdAll(List<Ref> handles) {
+        for (Ref handle : handles) {
+            if (engine.isReleased(handle.owner)) return false;
+            engine.program.hold(rootSet, handle.id);
+        }
+        return true;
+    }
+
+    /** The other owner must be open. */
+    void copyAll(HandleOwner from, long[] ids) {
+        engine.borrow(from);
+        engine.post(() -> {
+            for (long id : ids) engine.program.hold(rootSet, id);
+        });
+    }
+
     /** A handle on something that this owner holds. */
     Ref handle(long id) {
         if (Refs.isName(id)) return created.get(Refs.slot(id));
@@ -107,7 +148,7 @@ final class HandleOwner {
     Ref copy(HandleOwner from, long id) {
         try {
             engine.post(() -> {
-                if (!from.rootSet.isReleased()) engine.program.hold(rootSet, id);
+                if (!engine.isReleased(from)) engine.program.hold(rootSet, id);
             });
             // A close sets its flag before it joins the queue. So if the flag is still clear, the copy is ahead of it.
             from.checkOpen();
@@ -133,17 +174,26 @@ final class HandleOwner {
             if (closed) return;
             closed = true;
         }
+        // From this thread, so that its messages are released before any that the thread asks for next.
+        closeOnFirstLoop();
         engine.post(() -> {
             engine.program.release(rootSet);
             releaseFrom(firstAdopted);
         });
     }
 
+    private void closeOnFirstLoop() {
+        HandleOwner part = onFirstLoop;
+        if (part != null) part.close();
+    }
+
     /** On the loop. A scope may have had millions of transactions, and to hold their objects a moment longer is safe. */
     private void releaseFrom(@Nullable HandleOwner first) {
         HandleOwner adopted = first;
-        for (int left = RELEASES_PER_TURN; adopted != null && left > 0; left--, adopted = adopted.nextAdopted)
+        for (int left = RELEASES_PER_TURN; adopted != null && left > 0; left--, adopted = adopted.nextAdopted) {
+            adopted.closeOnFirstLoop();
             engine.program.release(adopted.rootSet);
+        }
         HandleOwner rest = adopted;
         if (rest != null) engine.loop.schedule(RELEASE_GAP_NS, () -> releaseFrom(rest));
     }

@@ -20,7 +20,7 @@ final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
     private static final long REJOIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Options options;
+    final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Joined current;
     /** Not done while a successor is being sought. */
@@ -84,6 +84,7 @@ final class Membership {
         current = joinedAs(connection, rejoins, options);
         // Posted, so that it comes after all that goes with this join. The program may have expired in the same turn.
         if (options.rejoins && connection.hasOwnLoop()) engine.post(() -> engine.whenExpired(this::expired));
+        connection.joined();
         if (connection.hasOwnLoop()) new ReplacementCheck(connection, options).start();
     }
 
@@ -106,7 +107,7 @@ final class Membership {
     }
 
     private synchronized boolean isOnAnyLoop() {
-        return current.engine().isOnLoop() || (joining != null && joining.engine.isOnLoop());
+        return current.engine().isOnAnyLoop() || (joining != null && joining.engine.isOnAnyLoop());
     }
 
     /** Whether another program has taken this one's place, or is being sought. */

@@ -43,7 +43,7 @@ public final class Operator implements AutoCloseable {
     /** See {@link Driftwood#embed}. */
     public static Embedded embed(Options options, Loop loop, Network network, Runnable wake) {
         Engine engine = new Engine(options, loop, network, wake, null);
-        return new Embedded(engine, new Operator(new Connection(engine, null), Options.nanos(options.deadline), true));
+        return new Embedded(engine, new Operator(new Connection(engine), Options.nanos(options.deadline), true));
     }
 
     public ClusterStatus status() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Options {
     static final long NEVER = -1;
     private static final Duration MAX_LINGER = Duration.ofMillis(10);
+    private static final int MAX_LOOPS = 16;
 
     final List<String> seeds;
 
@@ -40,6 +41,8 @@ public final class Options {
     CallListener listener;
 
     boolean rejoins = true;
+    int leastLoops = 1;
+    int mostLoops = 1;
     /** It takes a core for the caller and one for the loop, which should not be all that there are. */
     boolean spins = Runtime.getRuntime().availableProcessors() > 2;
 
@@ -161,6 +164,33 @@ public final class Options {
     }
 
     /**
+     * Lets the client use up to so many loops, each a thread with its own sockets, from 1 to 16. It starts with one, and spreads new scopes over more
+     * only while those in use are busy. Callbacks may then run on several threads at once.
+     *
+     * <p>It gains the use of more than one core. The default is one, because a program's callbacks then run one at a time (journal/client-loops.md). Raise it, to about
+     * half of the program's cores, if the client's thread is what limits the program, and its callbacks guard what they share.
+     */
+    public Options loops(int most) {
+        return loops(1, most);
+    }
+
+    /** The same, but it never uses fewer than so many. That spares a sudden load the tenth of a second that each further loop takes to be added. */
+    public Options loops(int least, int most) {
+        if (checkLoops(least) > checkLoops(most))
+            throw new BadArgumentException("the least number of loops, " + least + ", is more than the most, " + most);
+        Options changed = copy();
+        changed.leastLoops = least;
+        changed.mostLoops = most;
+        return changed;
+    }
+
+    static int checkLoops(int count) {
+        if (count < 1 || count > MAX_LOOPS)
+            throw new BadArgumentException("a client has from 1 to " + MAX_LOOPS + " loops, not " + count);
+        return count;
+    }
+
+    /**
      * Threads always sleep while they wait. Otherwise, while one thread alone makes blocking calls that take under 0.15 ms,
      * it and the client's loop stay awake between them. That halves a call's time, and keeps two cores busy.
      *
@@ -252,6 +282,8 @@ public final class Options {
         copy.listener = listener;
         copy.closesAtExit = closesAtExit;
         copy.rejoins = rejoins;
+        copy.leastLoops = leastLoops;
+        copy.mostLoops = mostLoops;
         return copy;
     }
 

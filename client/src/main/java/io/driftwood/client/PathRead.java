@@ -74,7 +74,7 @@ final class PathRead implements Runnable {
 
     @Override
     public void run() {
-        if (start.owner.rootSet.isReleased() || owner.rootSet.isReleased()) {
+        if (owner.engine.isReleased(start.owner) || owner.rootSet.isReleased()) {
             promise.failed(HandleOwner.CLOSED);
             return;
         }

@@ -35,7 +35,7 @@ abstract class ReceiveCall<R> implements Receive {
         long untilNs = engine.deadline(waitNs);
         engine.start(
                 () -> {
-                    if (channel.owner.rootSet.isReleased()) failed(HandleOwner.CLOSED);
+                    if (engine.isReleased(channel.owner)) failed(HandleOwner.CLOSED);
                     else engine.program.receive(terms, owner.rootSet, untilNs, timeoutNs, this);
                 },
                 promise);

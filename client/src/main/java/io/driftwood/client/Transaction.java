@@ -584,12 +584,8 @@ public final class Transaction {
             reads.add(new Access.ExpectRoot(Utf8.encode(root.name(), BadArgumentException::new), root.id()));
     }
 
-    /** On the loop, once it has ended. False if a scope has closed since it lent a handle (T1). */
-    boolean holdBorrowed() {
-        for (Ref handle : borrowed) {
-            if (handle.owner.rootSet.isReleased()) return false;
-            engine.program.hold(owner.rootSet, handle.id);
-        }
-        return true;
+    /** Once it has ended. */
+    List<Ref> borrowed() {
+        return borrowed;
     }
 }

@@ -242,8 +242,9 @@ final class TransactionLeases {
             Optional<Message> give(HeldMessage leasedMessage) {
                 message = leasedMessage;
                 given.add(leasedMessage.acknowledgement());
+                engine.borrow(from);
                 engine.post(() -> {
-                    if (!from.rootSet.isReleased()) engine.program.holdEdges(owner.rootSet, leasedMessage.image(), 0);
+                    if (!engine.isReleased(from)) engine.program.holdEdges(owner.rootSet, leasedMessage.image(), 0);
                 });
                 return Optional.of(new Message(owner, leasedMessage));
             }

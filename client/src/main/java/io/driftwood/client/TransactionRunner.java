@@ -28,6 +28,9 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** Whether the latest commit was refused for want of room, and another attempt may fare better. */
     private boolean seeksRoom;
 
+    /** The loop that commits, and has the contender. It becomes the first once an attempt has sent or acknowledged a message. */
+    private Engine committing;
+
     private long attemptStartNs;
     /** What the latest attempt tried to commit. */
     private @Nullable ChangeSet wanted;
@@ -37,6 +40,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
         this.engine = scope.engine;
+        committing = engine;
         long firstDeadlineNs = engine.deadline(timeoutNs);
         this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
         this.retries = retries;
@@ -149,13 +153,23 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
-        if (contender == null) contender = engine.program.contender(leases::deadlineNs);
+        if (contender == null) contender = committing.program.contender(leases::deadlineNs);
         Contender loser = contender;
         long tookNs = Math.max(0, nowNs() - attemptStartNs);
         String why = String.valueOf(conflict.getMessage());
         CallFuture<Void> turn = new CallFuture<>();
-        engine.start(() -> engine.program.awaitTurn(loser, wanted, tookNs, why, turn), turn);
+        committing.start(() -> committing.program.awaitTurn(loser, wanted, tookNs, why, turn), turn);
         return turn;
+    }
+
+    private void withdrawClaim() {
+        if (contender != null) committing.start(contender::withdraw, new CallFuture<>());
+    }
+
+    private void commitOnFirstLoop() {
+        withdrawClaim();
+        contender = null;
+        committing = engine.first;
     }
 
     private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
@@ -237,18 +251,21 @@ final class TransactionRunner<T extends @Nullable Object> {
         private CallFuture<Void> commit(ChangeSet changes) {
             wanted = changes;
             CallFuture<Void> committed = new CallFuture<>();
-            engine.start(
+            if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
+            HandleOwner holder = committing == engine ? owner : owner.forCommitOnFirstLoop(tx.borrowed());
+            committing.start(
                     CallListener.Kind.COMMIT,
                     () -> {
-                        if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
+                        if (!holder.holdAll(tx.borrowed())) committed.failed(HandleOwner.CLOSED);
                         else
-                            engine.program.commit(
+                            holder.engine.program.commit(
                                     changes,
-                                    owner.rootSet,
+                                    holder.rootSet,
                                     contender,
                                     deadlineNs(),
                                     owner.trace,
                                     committed.after(ids -> {
+                                        if (holder != owner) owner.copyAll(holder, ids);
                                         owner.name(ids);
                                         return null;
                                     }));
@@ -295,8 +312,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
             // After a conflict the claim stands, and so keeps its place.
-            if (contender != null && !(failure instanceof ConflictException))
-                engine.start(contender::withdraw, new CallFuture<>());
+            if (!(failure instanceof ConflictException)) withdrawClaim();
             if (!retries) leases.releaseAll();
             if (failure == null) {
                 scope.adopt(owner);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MessageType;
@@ -28,15 +29,17 @@ import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real client against a cluster that the test plays by hand. There are three nodes, and node N leads shard N. The
@@ -59,8 +62,12 @@ final class Stage implements Loop {
     long latestMap = 1;
 
     final int[] leaders = {1, 1, 2, 3};
-    private final Actor actor;
-    private final List<Wire> nodes = List.of(new Wire(1), new Wire(2), new Wire(3));
+    /** The client's loops that get no turns. */
+    final Set<Integer> heldLoops = new HashSet<>();
+
+    private final List<Actor> loops = new ArrayList<>();
+    private final Map<List<Integer>, Wire> wires = new HashMap<>();
+    private boolean isWoken;
     private final List<Sent> sent = new ArrayList<>();
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::atNs).thenComparingLong(Timer::order));
@@ -72,7 +79,13 @@ final class Stage implements Loop {
     private record Timer(long atNs, long order, Runnable task) {}
 
     /** A frame from the client. The body is past the program and its key. */
-    record Sent(int node, MessageType type, int group, byte[] body) {
+    record Sent(
+            int node,
+            MessageType type,
+            int group,
+            byte[] body,
+            int loop,
+            @Nullable Milestone seen) {
         Reader in() {
             return Reader.of(body);
         }
@@ -96,9 +109,8 @@ final class Stage implements Loop {
 
     /** @param fence what the program is given when it joins */
     Stage(byte[] fence) {
-        var embedded =
-                Driftwood.embed(Options.seeds("n:1"), this, address -> nodes.get(address.charAt(2) - '1'), () -> {});
-        actor = embedded.actor();
+        var embedded = Driftwood.embed(Options.seeds("n:1"), this, networkOf(0), () -> isWoken = true);
+        loops.add(embedded.actor());
         turn();
         one(MessageType.GET_MAP);
         openShards(3);
@@ -107,6 +119,20 @@ final class Stage implements Loop {
         Milestone.NONE.write(joined.bytes(fence));
         deliver(1, joined);
         heap = result(embedded.connected());
+    }
+
+    /** New scopes go to the loops in turn. */
+    Stage addLoop() {
+        loops.add(heap.embedLoop(this, networkOf(loops.size()), () -> isWoken = true));
+        return this;
+    }
+
+    private Network networkOf(int loop) {
+        return address -> wire(loop, address.charAt(2) - '0');
+    }
+
+    private Wire wire(int loop, int node) {
+        return wires.computeIfAbsent(List.of(loop, node), none -> new Wire(loop, node));
     }
 
     void openShards(int count) {
@@ -123,7 +149,7 @@ final class Stage implements Loop {
     }
 
     Engine engine() {
-        return (Engine) actor;
+        return (Engine) loops.get(0);
     }
 
     static long id(int shard, int slot) {
@@ -207,7 +233,13 @@ final class Stage implements Loop {
     void reply(Sent request, Writer... outcomes) {
         Writer reply = frame(MessageType.REPLY, request.group).i64(request.number());
         for (Writer outcome : outcomes) reply.raw(outcome.array(), 0, outcome.length());
-        deliver(request.node, reply);
+        deliver(request, reply);
+    }
+
+    /** To the loop that sent the request, from the node that got it. */
+    void deliver(Sent request, Writer answer) {
+        wire(request.loop, request.node).bring(answer);
+        turn();
     }
 
     void deliver(int node, Writer frame) {
@@ -216,16 +248,20 @@ final class Stage implements Loop {
     }
 
     void receive(int node, Writer frame) {
-        actor.receive(nodes.get(node - 1), Reader.of(frame.toArray()));
+        wire(0, node).bring(frame);
     }
 
     void disconnect(int node) {
-        actor.disconnected(nodes.get(node - 1));
+        engine().disconnected(wire(0, node));
     }
 
     /** True if the client wants another. */
     boolean oneTurn() {
-        return actor.endTurn();
+        boolean more = false;
+        isWoken = false;
+        for (int loop = 0; loop < loops.size(); loop++)
+            if (!heldLoops.contains(loop)) more |= loops.get(loop).endTurn();
+        return more || isWoken;
     }
 
     void turn() {
@@ -288,10 +324,16 @@ final class Stage implements Loop {
     }
 
     private final class Wire implements Link {
+        final int loop;
         final int node;
 
-        Wire(int node) {
+        Wire(int loop, int node) {
+            this.loop = loop;
             this.node = node;
+        }
+
+        void bring(Writer frame) {
+            loops.get(loop).receive(this, Reader.of(frame.toArray()));
         }
 
         @Override
@@ -312,8 +354,10 @@ final class Stage implements Loop {
                 if (isAnswered) answer(at, new PongMessage(ping.link(), ping.sentNs(), 0).frame(new Writer(), 0));
                 return true;
             }
-            if (type.sender() == MessageType.Sender.PROGRAM) new ProgramHeader().read(in);
-            Sent frame = new Sent(at, type, group, in.rest());
+            Milestone seen = type.sender() == MessageType.Sender.PROGRAM
+                    ? new ProgramHeader().read(in).seen()
+                    : null;
+            Sent frame = new Sent(at, type, group, in.rest(), loop, seen);
             boolean isPing = type == MessageType.READ && frame.requests().isEmpty();
             if (!isPing && type != MessageType.RENEW) return sent.add(frame);
             if (!isAnswered || group >= leaders.length) return true;
@@ -331,8 +375,8 @@ final class Stage implements Loop {
         private void answer(int from, Writer frame) {
             Writer whole = from == node
                     ? frame
-                    : new RelayedMessage(from, node, "", Reader.of(frame.toArray())).frame(new Writer(), 0);
-            schedule(MS, () -> Objects.requireNonNull(actor).receive(this, Reader.of(whole.toArray())));
+                    : new RelayedMessage(from, 0, node, "", Reader.of(frame.toArray())).frame(new Writer(), 0);
+            schedule(MS, () -> bring(whole));
         }
 
         @Override

@@ -45,7 +45,7 @@ class RelayTest {
     }
 
     private List<Reader> relay(int from, int to, long key, Writer inner) {
-        Writer frame = new RelayMessage(from, to, key, Reader.of(inner.toArray())).frame(new Writer(), 0);
+        Writer frame = new RelayMessage(from, to, 0, key, Reader.of(inner.toArray())).frame(new Writer(), 0);
         List<Reader> replies = cluster.send(relay, Role.PROGRAM, frame);
         cluster.run(100 * MS);
         return replies;
@@ -93,7 +93,7 @@ class RelayTest {
         assertThrows(
                 MalformedException.class, () -> relay(-hostile.program(), -honest.program(), hostile.key(), renew));
 
-        Writer vouched = new RelayedMessage(1, 2, "", Reader.of(renew.toArray())).frame(new Writer(), 0);
+        Writer vouched = new RelayedMessage(1, 0, 2, "", Reader.of(renew.toArray())).frame(new Writer(), 0);
         cluster.send(relay, Role.PROGRAM, vouched);
         assertThrows(MalformedException.class, () -> cluster.run(100 * MS));
     }
@@ -106,7 +106,7 @@ class RelayTest {
         assertEquals(List.of(), asHostile(new JoinMessage(3, "uncounted", -1, 0).frame(new Writer(), 0)));
         Writer renew = signed(MessageType.RENEW, hostile.program(), hostile.key());
         assertEquals(
-                List.of(), asHostile(new RelayMessage(1, 2, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));
+                List.of(), asHostile(new RelayMessage(1, 2, 0, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));
         assertEquals(List.of(), asHostile(new Writer().u8(255)));
         assertEquals(2, cluster.status().programs().size());
     }
@@ -126,7 +126,7 @@ class RelayTest {
         Writer one = issue(new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0)), -1);
         Reader inner = Reader.of(write(shard.id(), 2, one).toArray());
         Writer frame =
-                new RelayMessage(-hostile.program(), shard.leader(), hostile.key(), inner).frame(new Writer(), 0);
+                new RelayMessage(-hostile.program(), shard.leader(), 0, hostile.key(), inner).frame(new Writer(), 0);
         List<Reader> replies = cluster.send(cluster.addressOf(shard.leader() % 3 + 1), Role.PROGRAM, frame);
         cluster.run(100 * MS);
         reply = inside(replies, MessageType.REPLY);

@@ -6,6 +6,13 @@ import java.util.concurrent.CompletableFuture;
 public final class HeldLoop {
     private HeldLoop() {}
 
+    /** Has one of the client's loops throw, as a bug of its own would. */
+    public static void fail(Driftwood heap, int loop) {
+        heap.engine().all.members().get(loop).post(() -> {
+            throw new IllegalStateException("the test has broken this loop");
+        });
+    }
+
     /** The client does nothing that it is asked from now on, and hears nothing, until the action has run on a thread of its own. */
     public static CompletableFuture<Void> during(Driftwood heap, Runnable action) {
         CompletableFuture<Void> begun = new CompletableFuture<>();

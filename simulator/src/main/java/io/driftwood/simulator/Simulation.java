@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
 public final class Simulation {
+    private static final int SEVERAL_LOOPS_PERCENT = 40;
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
 
@@ -76,6 +77,7 @@ public final class Simulation {
         founding = collections == null && plan.faults().contains(FaultKind.FOUNDING)
                 ? new FoundingScene(world, net, random.split(), cluster, shadows, plan.latencyNs())
                 : null;
+        if (random.chance(SEVERAL_LOOPS_PERCENT)) workload.useSeveralLoops(random.split());
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 

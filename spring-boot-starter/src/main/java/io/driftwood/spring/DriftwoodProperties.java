@@ -19,6 +19,7 @@ import org.springframework.boot.context.properties.source.MutuallyExclusiveConfi
  * @param lease Exactly how long the program may be silent before it expires. By default, the cluster decides.
  * @param linger How long calls may wait to share a packet while many are in flight. By default they do not.
  * @param spin Whether a thread that is alone in making quick calls may stay awake between them, which halves their time.
+ * @param loops The most loops that the client may use when it is busy. With more than one, callbacks may run at once.
  * @param credentials The "program" directory that "driftwood certs" makes. It turns on TLS.
  * @param authority The text of the cluster's ca.pem. With a token, it stands for a directory of credentials.
  * @param token The program's token, to go with the authority.
@@ -32,6 +33,7 @@ public record DriftwoodProperties(
         @Nullable Duration lease,
         @Nullable Duration linger,
         @DefaultValue("true") Boolean spin,
+        @DefaultValue("1") Integer loops,
         @Nullable File credentials,
         @Nullable String authority,
         @Nullable String token,
@@ -85,7 +87,8 @@ public record DriftwoodProperties(
     Options applyTo(Options cluster, String applicationName) {
         Options options = cluster.name(name == null ? applicationName : name)
                 .deadline(deadline)
-                .connectTimeout(connectTimeout);
+                .connectTimeout(connectTimeout)
+                .loops(loops);
         if (lease != null) options = options.lease(lease);
         if (linger != null) options = options.linger(linger);
         return spin ? options : options.neverSpin();

@@ -216,6 +216,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return context.counters.snapshot(sockets.connections.size());
     }
 
+    /** How long all its turns have taken. Any thread may ask, and may get a figure that is a moment old. */
+    public long busyNs() {
+        return context.counters.busyNs;
+    }
+
     public boolean inLoop() {
         return Thread.currentThread() == thread;
     }

@@ -46,12 +46,14 @@ public record Traffic(
         long framesDropped;
         long peersRefused;
         long turns;
+        long busyNs;
         final RecentMax longestTurn = new RecentMax();
         long slowTurns;
 
         void turnTook(long startNs, long endNs) {
             long ns = endNs - startNs;
             turns++;
+            busyNs += ns;
             longestTurn.add(ns, endNs);
             if (ns > 5_000_000) slowTurns++;
         }

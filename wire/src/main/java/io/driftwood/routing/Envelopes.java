@@ -17,8 +17,10 @@ final class Envelopes {
     private final Reader inner = new Reader();
     private int self;
     private long key;
+    private int loop;
 
-    void identify(int party, long itsKey) {
+    void identify(int party, long itsKey, int itsLoop) {
+        loop = itsLoop;
         self = party;
         key = itsKey;
     }
@@ -28,18 +30,23 @@ final class Envelopes {
         return self;
     }
 
+    /** Which of a program's loops this is. Each has its own links, so an answer must come back to the one that asked. */
+    int loop() {
+        return loop;
+    }
+
     boolean isNode() {
         return self > 0;
     }
 
-    boolean sendThrough(Neighbor relay, int to, byte[] frame, int offset, int length) {
+    boolean sendThrough(Neighbor relay, int to, int ofLoop, byte[] frame, int offset, int length) {
         return length <= MAX_INNER_BYTES
-                && send(relay, new RelayMessage(self, to, key, inner.wrap(frame, offset, length)));
+                && send(relay, new RelayMessage(self, to, ofLoop, key, inner.wrap(frame, offset, length)));
     }
 
-    void sendThrough(Neighbor relay, int to, MessageBody body) {
+    void sendThrough(Neighbor relay, int to, int ofLoop, MessageBody body) {
         body.frame(small, Refs.DIRECTORY);
-        sendThrough(relay, to, small.array(), 0, small.length());
+        sendThrough(relay, to, ofLoop, small.array(), 0, small.length());
     }
 
     boolean send(Neighbor to, MessageBody body) {

@@ -44,7 +44,7 @@ final class Neighbor implements ForwardingLink {
     // Kept by Relay.
     boolean isSender;
     boolean isDestination;
-    int program;
+    Party program = Party.NONE;
 
     private final Consumer<Neighbor> joinLine;
     private final Writer copy;

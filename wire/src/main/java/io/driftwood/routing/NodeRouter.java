@@ -37,7 +37,7 @@ public final class NodeRouter extends Router {
     }
 
     public void identify(int node) {
-        envelopes.identify(node, 0);
+        envelopes.identify(node, 0, 0);
     }
 
     /** The link on which to answer what came on one of the platform's, within the budget. */
@@ -70,7 +70,7 @@ public final class NodeRouter extends Router {
 
     private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
         if (relay.hasRoom(back, message.from(), 0))
-            envelopes.sendThrough(back, message.from(), new PongMessage(ping.link(), ping.sentNs(), 0));
+            envelopes.sendThrough(back, message.from(), message.loop(), new PongMessage(ping.link(), ping.sentNs(), 0));
         // A node has a link to its own address too, and after a stall may try a relay for it. That is no cut.
         if (!ping.isDetour() || message.from() == envelopes.self()) return;
         detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));

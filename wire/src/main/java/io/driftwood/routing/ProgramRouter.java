@@ -21,8 +21,8 @@ public final class ProgramRouter extends Router {
     }
 
     /** Until it has joined, a program's frames all go direct. */
-    public void identify(int program, long key) {
-        envelopes.identify(-program, key);
+    public void identify(int program, long key, int loop) {
+        envelopes.identify(-program, key, loop);
     }
 
     /** Takes any frame, and hands on those that are not its own. */

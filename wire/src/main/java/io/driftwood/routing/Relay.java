@@ -28,7 +28,7 @@ final class Relay {
 
     private final List<Neighbor> senders = new ArrayList<>();
     /** One for each connection at most. */
-    private final Map<Integer, Neighbor> programs = new HashMap<>();
+    private final Map<Party, Neighbor> programs = new HashMap<>();
 
     long frames;
 
@@ -47,10 +47,11 @@ final class Relay {
         // The coordinator counts programs by their tokens, and a shard counts tickets.
         byte type = inner.array()[inner.position()];
         boolean isCounted = type == MessageType.RENEW.code() || type == MessageType.WRITE.code();
-        var onward = new RelayedMessage(message.from(), envelopes.self(), isCounted ? sender.token() : "", inner);
+        var onward = new RelayedMessage(
+                message.from(), message.loop(), envelopes.self(), isCounted ? sender.token() : "", inner);
         frames++;
         if (message.to() < 0) {
-            Neighbor program = programs.get(-message.to());
+            Neighbor program = programs.get(new Party(message.to(), message.loop()));
             if (program != null) envelopes.send(program, onward);
             return;
         }
@@ -68,9 +69,10 @@ final class Relay {
         if (message.to() <= 0) throw new MalformedException("a program's frames are relayed only to nodes");
         if (message.inner().remaining() > MessageType.MAX_REQUEST_BYTES + 1024)
             throw new MalformedException("a frame is too long to relay");
-        if (sender.program != program) programs.remove(sender.program, sender);
-        sender.program = program;
-        programs.put(program, sender);
+        Party party = new Party(message.from(), message.loop());
+        if (!sender.program.equals(party)) programs.remove(sender.program, sender);
+        sender.program = party;
+        programs.put(party, sender);
     }
 
     /** Returns whether it is likely to arrive. */

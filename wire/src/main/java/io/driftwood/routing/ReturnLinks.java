@@ -15,7 +15,7 @@ final class ReturnLinks {
 
     private final Envelopes envelopes;
     private final Relay rules;
-    private final Map<Integer, ReturnLink> byParty = new HashMap<>();
+    private final Map<Party, ReturnLink> byParty = new HashMap<>();
 
     ReturnLinks(Envelopes envelopes, Relay rules) {
         this.envelopes = envelopes;
@@ -23,7 +23,7 @@ final class ReturnLinks {
     }
 
     Link answering(RelayedMessage message, Neighbor relay) {
-        int party = message.from();
+        Party party = new Party(message.from(), message.loop());
         ReturnLink link = byParty.get(party);
         if (link == null) {
             if (byParty.size() == MAX_PARTIES) byParty.clear();
@@ -39,24 +39,27 @@ final class ReturnLinks {
 
     private final class ReturnLink implements ForwardingLink {
         final int party;
+        final int loop;
         Neighbor relay;
         int relayNode;
         String token = "";
         /** Since its last frame, so that there are never more warnings than requests. */
         boolean isWarned;
 
-        ReturnLink(int party, Neighbor relay) {
-            this.party = party;
+        ReturnLink(Party party, Neighbor relay) {
+            this.party = party.id();
+            this.loop = party.loop();
             this.relay = relay;
         }
 
         @Override
         public boolean send(byte[] frame, int offset, int length) {
             if (party < 0) relay.hurry();
-            if (rules.hasRoom(relay, party, length) && envelopes.sendThrough(relay, party, frame, offset, length))
+            if (rules.hasRoom(relay, party, length) && envelopes.sendThrough(relay, party, loop, frame, offset, length))
                 return true;
             // N5: the relay still hears us both, so nothing else would tell the party to leave it.
-            if (!isWarned) envelopes.sendThrough(relay, party, new UnreachableMessage(relayNode, envelopes.self()));
+            if (!isWarned)
+                envelopes.sendThrough(relay, party, loop, new UnreachableMessage(relayNode, envelopes.self()));
             isWarned = true;
             return false;
         }

@@ -222,7 +222,7 @@ final class RouteTable {
 
     private void probe(RoutedLink route, Neighbor through, boolean isDetour, long nowNs) {
         route.probedNs = nowNs;
-        envelopes.sendThrough(through, route.node(), new PingMessage(-1, nowNs, isDetour));
+        envelopes.sendThrough(through, route.node(), envelopes.loop(), new PingMessage(-1, nowNs, isDetour));
     }
 
     /** A ping has come back from the node through the relay. */

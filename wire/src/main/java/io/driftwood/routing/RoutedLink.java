@@ -69,7 +69,7 @@ final class RoutedLink implements ForwardingLink {
     public boolean send(byte[] frame, int offset, int length) {
         count(length);
         if (relay == null) return direct.send(frame, offset, length);
-        return envelopes.sendThrough(relay, node(), frame, offset, length);
+        return envelopes.sendThrough(relay, node(), envelopes.loop(), frame, offset, length);
     }
 
     private void count(int length) {

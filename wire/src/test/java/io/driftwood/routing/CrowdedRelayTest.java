@@ -86,7 +86,7 @@ class CrowdedRelayTest implements Loop {
         NodeRouter destination = (NodeRouter) party(DESTINATION).router;
         for (int party = -100; party <= 1; party++) {
             Writer ping = new PingMessage(-1, 0, true).frame(new Writer(), 0);
-            Writer relayed = new RelayedMessage(party, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
+            Writer relayed = new RelayedMessage(party, 0, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
             if (party != 0) party(DESTINATION).receive(party(DESTINATION).to(RELAY), Reader.of(relayed.toArray()));
         }
         assertEquals(new Detour(1, RELAY), destination.detours().get(15));
@@ -96,7 +96,8 @@ class CrowdedRelayTest implements Loop {
     @Test
     void aNodeReportsNoCutBetweenItselfAndItself() {
         Writer ping = new PingMessage(-1, 0, true).frame(new Writer(), 0);
-        Writer relayed = new RelayedMessage(DESTINATION, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
+        Writer relayed =
+                new RelayedMessage(DESTINATION, 0, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
         party(DESTINATION).receive(party(DESTINATION).to(RELAY), Reader.of(relayed.toArray()));
         assertEquals(List.of(), ((NodeRouter) party(DESTINATION).router).detours());
     }
@@ -172,7 +173,7 @@ class CrowdedRelayTest implements Loop {
             this.id = id;
             if (id < 0) {
                 var program = new ProgramRouter(CrowdedRelayTest.this, this, this::handle, link -> {});
-                program.identify(-id, 0);
+                program.identify(-id, 0, 0);
                 router = program;
             } else {
                 var node = new NodeRouter(

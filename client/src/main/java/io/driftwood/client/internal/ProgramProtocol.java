@@ -7,6 +7,7 @@ import io.driftwood.client.internal.channels.Receive;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.Milestones;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.lease.Lease;
 import io.driftwood.client.internal.roots.BlankPools;
@@ -61,19 +62,20 @@ import io.driftwood.wire.message.RootsMessage;
 import io.driftwood.wire.message.TermCheckReplyMessage;
 import io.driftwood.wire.message.WakeMessage;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One program, as the cluster sees it. This class only connects the parts, and hands each frame to the one that it is
+ * One program, as the cluster sees it, or one of its loops if it has {@link OtherLoops several}. This class only connects the parts, and hands each frame to the one that it is
  * for. No part knows of it.
  *
  * <p>Every method must be called on the loop, and none from inside a callback of {@link Caller}.
  */
 public final class ProgramProtocol implements Actor {
     private final ProgramLoop loop;
-    private final MessageEncoder encoder = new MessageEncoder();
+    private final MessageEncoder encoder;
     private final ProgramRouter router;
     private final ClusterMapCache maps;
     private final ShardSelector selector;
@@ -89,15 +91,28 @@ public final class ProgramProtocol implements Actor {
     private final Lease lease;
     private final Consumer<ClusterMap> onMap;
     private final Consumer<CallFailure> onExpiry;
+    /** The program's first loop, which may be this one. */
+    private final ProgramProtocol first;
+    /** Empty on any loop but the first. */
+    private final OtherLoops others = new OtherLoops();
+
+    private @Nullable JoinedMessage identity;
+    private volatile long handlesLately;
 
     private final ReplyHeader header = new ReplyHeader();
     private final ReplyMessage reply = new ReplyMessage();
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
 
-    /** @param cluster the only one that it may join, or 0 for the one that most seeds are of */
+    /**
+     * @param mailbox any thread may give it a task for this loop
+     * @param first null, unless this is a further loop of a program that has joined. That program's first loop must stand still meanwhile
+     * @param cluster the only one that it may join, or 0 for the one that most seeds are of
+     */
     public ProgramProtocol(
             Loop platform,
+            Consumer<Runnable> mailbox,
+            @Nullable ProgramProtocol first,
             Network network,
             List<String> seeds,
             long cluster,
@@ -105,7 +120,9 @@ public final class ProgramProtocol implements Actor {
             Consumer<CallFailure> onExpiry) {
         this.onMap = onMap;
         this.onExpiry = onExpiry;
-        loop = new ProgramLoop(platform);
+        this.first = first == null ? this : first;
+        loop = new ProgramLoop(platform, first == null ? 0 : first.others.count() + 1, mailbox);
+        encoder = new MessageEncoder(first == null ? new Milestones() : first.encoder.seen);
 
         router = new ProgramRouter(platform, network, this::handle, this::rerouted);
         var known = new Seeds(loop, router, seeds, cluster, this::mapCame, why -> close(why, () -> {}));
@@ -116,7 +133,7 @@ public final class ProgramProtocol implements Actor {
         var coordinator = new CoordinatorLocator(maps);
 
         sessions = new ShardSessions(loop, encoder, locators);
-        roots = new ProgramRoots(loop, encoder, sessions);
+        roots = new ProgramRoots(loop, encoder, sessions, first == null ? null : first.roots);
         dispatcher = new Dispatcher(loop, sessions, selector, forwarding, roots);
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
         admin = new AdminClient(loop, encoder, maps);
@@ -126,7 +143,40 @@ public final class ProgramProtocol implements Actor {
         contention = new Contention(loop, dispatcher, selector, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
-        lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
+        lease = new Lease(
+                loop,
+                encoder,
+                maps,
+                coordinator,
+                () -> roots.handles() + others.handles(),
+                why -> close(why, () -> {}));
+        if (first != null) startBeside(first);
+    }
+
+    private void startBeside(ProgramProtocol running) {
+        identify(Objects.requireNonNull(running.identity));
+        sessions.rollCall.countFrom(running.sessions.rollCall);
+        learn(running.maps.routes().map());
+        running.others.add(this);
+    }
+
+    /** Its place among the program's loops. Any thread may ask. */
+    public int loopIndex() {
+        return loop.index;
+    }
+
+    /** From any of the program's loops. */
+    void post(Consumer<ProgramProtocol> task) {
+        loop.post(() -> task.accept(this));
+    }
+
+    private void onFirstLoop(Consumer<ProgramProtocol> task) {
+        if (first == this) task.accept(this);
+        else first.post(task);
+    }
+
+    long handlesLately() {
+        return handlesLately;
     }
 
     /** Done when it has a lease and the cluster can take requests. A lease of 0 is the default, and -1 is "never". */
@@ -136,7 +186,7 @@ public final class ProgramProtocol implements Actor {
 
     /** 0 until it has joined. */
     public int id() {
-        return lease.id();
+        return identity == null ? 0 : identity.program();
     }
 
     /** As {@link io.driftwood.wire.Milestone#past}. */
@@ -149,11 +199,12 @@ public final class ProgramProtocol implements Actor {
         return lease.heardNs();
     }
 
-    /** Fails all its work, lets go of everything, and tells the directory. */
+    /** Fails all its work, and lets go of everything. The first loop has the others do so too, and then tells the directory. */
     public void close(CallFailure why, Runnable then) {
         var farewell = new LeaveMessage(roots.report().boundaryToLeave(), !channels.isSettled());
+        if (first != this && isRunning()) first.post(main -> main.others.ended(farewell));
         end(why);
-        lease.leave(why, farewell, then);
+        others.complete(farewell, whole -> lease.leave(why, whole, then));
     }
 
     /** The same, once it has sent the acknowledgements and releases that it owes (T2), or has tried for a few seconds. */
@@ -186,6 +237,7 @@ public final class ProgramProtocol implements Actor {
     /** Refusals say so, until its own coordinator answers. It changes nothing else. */
     public void foundAnotherClusterAt(String address) {
         sessions.setReplacedNode(address);
+        others.tell(other -> other.foundAnotherClusterAt(address));
     }
 
     /** The time when the current piece of the turn began. */
@@ -227,7 +279,7 @@ public final class ProgramProtocol implements Actor {
 
     public void release(RootSet rootSet) {
         channels.held.letGoAllOf(rootSet);
-        roots.release(rootSet);
+        roots.close(rootSet);
     }
 
     /** The request sends to a channel. Any thread may call this, before submitting it. */
@@ -310,7 +362,8 @@ public final class ProgramProtocol implements Actor {
 
     private void handle(MessageType type, int group, Link from, Reader frame) {
         if (type == MessageType.EXPIRED) {
-            expired(ExpiredMessage.read(frame));
+            ExpiredMessage message = ExpiredMessage.read(frame);
+            onFirstLoop(main -> main.expired(message));
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -330,38 +383,67 @@ public final class ProgramProtocol implements Actor {
             case JOINED -> {
                 JoinedMessage joined = JoinedMessage.read(in);
                 if (lease.awaits(joined)) {
-                    sessions.carry(joined.fence());
+                    identify(joined);
                     encoder.seen.saw(Refs.DIRECTORY, joined.milestone());
+                    roots.report().joined(joined.boundary());
                     lease.joined(from, joined);
-                    router.identify(joined.program(), joined.key());
                 }
             }
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
-                sessions.setReplacedNode(null);
-                if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
                 RenewedMessage renewed = RenewedMessage.read(in);
                 encoder.seen.saw(Refs.DIRECTORY, renewed.committed());
-                sessions.shortages.update(renewed.shortages());
+                renewed(renewed);
                 maps.heardOf(from, renewed.mapVersion());
             }
             case ROOTS -> {
-                if (id() != 0 && isRunning()) roots.report().asked(from, RootsMessage.read(in));
+                if (id() != 0 && isRunning()) roots.jointReport().asked(from, RootsMessage.read(in));
             }
             case ANSWER -> admin.answered(AnswerMessage.read(in));
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
         }
     }
 
+    private void identify(JoinedMessage joined) {
+        identity = joined;
+        sessions.carry(joined.fence());
+        encoder.identify(joined.program(), joined.key(), loop.index);
+        router.identify(joined.program(), joined.key(), loop.index);
+    }
+
+    private void renewed(RenewedMessage renewed) {
+        sessions.setReplacedNode(null);
+        if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
+        sessions.shortages.update(renewed.shortages());
+        maps.latestIs(renewed.mapVersion());
+        others.tell(other -> other.renewed(renewed));
+    }
+
+    private void askDirectory() {
+        onFirstLoop(main -> main.lease.speak());
+    }
+
     private void mapCame(Link from, ClusterMap map) {
-        boolean first = maps.isEmpty();
+        boolean hadNone = maps.isEmpty();
         if (!maps.received(from, map)) return;
+        mapChanged(map);
+        if (hadNone) admin.redirected();
+        if (first != this) first.post(main -> main.learn(map));
+    }
+
+    /** Takes a map that another of the program's loops has had. */
+    private void learn(ClusterMap map) {
+        if (maps.routes().update(map)) mapChanged(map);
+    }
+
+    private void mapChanged(ClusterMap map) {
         router.update(map);
         selector.update(map);
+        // Before callers can see it, or one might name a new shard to a loop that had yet to hear of that.
+        others.tell(other -> other.learn(map));
         onMap.accept(map);
         lease.mapChanged();
-        if (first) admin.redirected();
     }
 
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
@@ -372,7 +454,8 @@ public final class ProgramProtocol implements Actor {
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
-            case RESTARTED -> sessions.rollCall.restarted(session.shard, from, RestartedMessage.read(in), lease::speak);
+            case RESTARTED ->
+                sessions.rollCall.restarted(session.shard, from, RestartedMessage.read(in), this::askDirectory);
             case FENCE_ACK -> session.fenced(from);
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
             case ROOT_UPDATE_ACK ->
@@ -404,6 +487,7 @@ public final class ProgramProtocol implements Actor {
     public boolean endTurn() {
         boolean more = isRunning() && sendRequests();
         router.flush();
+        handlesLately = roots.handles();
         return more;
     }
 
@@ -428,6 +512,7 @@ public final class ProgramProtocol implements Actor {
     private void end(CallFailure why) {
         if (!isRunning()) return;
         loop.end(why);
+        others.tell(other -> other.close(why, () -> {}));
         channels.end(why);
         watches.end(why);
         contention.end(why);
@@ -435,7 +520,7 @@ public final class ProgramProtocol implements Actor {
         for (Request request : roots.requests()) dispatcher.fail(request, why);
     }
 
-    private boolean isRunning() {
+    public boolean isRunning() {
         return loop.ended() == null;
     }
 

@@ -53,6 +53,7 @@ public final class Workload implements ExternalRoots {
     /** In some runs, as calls on top of the games' own. */
     private final boolean playsPlans;
 
+    private Consumer<SimulatedProgram> onJoin = _ -> {};
     private boolean stopped;
     private boolean audited;
 
@@ -96,7 +97,13 @@ public final class Workload implements ExternalRoots {
         SimulatedHost host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
         Options options = Options.seeds(cluster.seeds()).name(host.toString()).deadline(Duration.ofMillis(deadlineMs));
         if (leaseMs != DEFAULT_LEASE) options = options.lease(Duration.ofMillis(leaseMs));
-        programs.add(new SimulatedProgram(context, host, random.split(), options, leaseMs == LONG_LEASE_MS, connected));
+        programs.add(new SimulatedProgram(
+                context, host, random.split(), options, leaseMs == LONG_LEASE_MS, onJoin.andThen(connected)));
+    }
+
+    /** The programs that are launched from now on have several loops each. */
+    public void useSeveralLoops(SeededRandom luck) {
+        onJoin = new FurtherLoops(world, luck)::giveTo;
     }
 
     /** From now on the programs also relink long-lived trees, on top of the games. */

@@ -31,7 +31,7 @@ public final class SimulatedProcess implements Loop, Network {
     private final World world;
     private final SeededRandom random;
     private final SeededRandom luck;
-    private final long clockOriginNs;
+    private long clockOriginNs;
     private final Map<String, SimulatedLink> links = new HashMap<>();
     private final List<SimulatedLink> unflushed = new ArrayList<>();
     private final List<Runnable> heldUp = new ArrayList<>();
@@ -41,7 +41,7 @@ public final class SimulatedProcess implements Loop, Network {
     /** Packets from programs, of which a turn takes only its fill, as a real node's does. */
     private final ArrayDeque<Runnable> programsInput = new ArrayDeque<>();
 
-    /** The other loops of its node. Each has turns of its own and no links, and ends with this one. */
+    /** The other loops of its node or program. Each has turns of its own, and ends with this one. */
     private final List<SimulatedProcess> otherLoops = new ArrayList<>();
 
     private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
@@ -102,6 +102,13 @@ public final class SimulatedProcess implements Loop, Network {
         var other = new SimulatedProcess(host, random);
         other.turnNs = turnNs;
         otherLoops.add(other);
+        return other;
+    }
+
+    /** The same for a program, whose loops pass deadlines to each other, and have links of their own. */
+    public SimulatedProcess addLoopWithSameClock() {
+        SimulatedProcess other = addLoop();
+        other.clockOriginNs = clockOriginNs;
         return other;
     }
 
@@ -252,6 +259,7 @@ public final class SimulatedProcess implements Loop, Network {
 
     /** Breaks every connection to and from this process. Those who opened them will connect again. */
     public void resetConnections() {
+        otherLoops.forEach(SimulatedProcess::resetConnections);
         List.copyOf(callers).forEach(SimulatedLink::reset);
         links.keySet().stream().sorted().map(links::get).toList().forEach(SimulatedLink::reset);
     }

@@ -99,7 +99,7 @@ final class HostileProgram implements Actor {
             Link link = party.link(address);
             if (!usesRelays) link.send(frame, 0, frame.length);
             for (int node = 1; usesRelays && node <= SmallCluster.SEEDS.size(); node++)
-                link.send(new RelayMessage(-program, node, key, Reader.of(frame)).frame(new Writer(), 0));
+                link.send(new RelayMessage(-program, node, 0, key, Reader.of(frame)).frame(new Writer(), 0));
         }
     }
 

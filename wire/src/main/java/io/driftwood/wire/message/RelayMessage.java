@@ -7,12 +7,13 @@ import io.driftwood.wire.Writer;
 /**
  * A whole frame, for the node that receives it to pass on. A party is a node, by its id, or a program, by its id negated.
  *
+ * @param loop which of a program's loops sends it or is to get it, or 0 between nodes
  * @param key that of the program which sends it, or 0 from a node
  * @param inner a view of the frame, not a copy
  */
-public record RelayMessage(int from, int to, long key, Reader inner) implements MessageBody {
+public record RelayMessage(int from, int to, int loop, long key, Reader inner) implements MessageBody {
     public static RelayMessage read(Reader in) {
-        return new RelayMessage(in.i32(), in.i32(), in.i64(), in);
+        return new RelayMessage(in.i32(), in.i32(), in.u8(), in.i64(), in);
     }
 
     @Override
@@ -22,6 +23,6 @@ public record RelayMessage(int from, int to, long key, Reader inner) implements 
 
     @Override
     public void write(Writer out) {
-        out.i32(from).i32(to).i64(key).raw(inner.array(), inner.position(), inner.remaining());
+        out.i32(from).i32(to).u8(loop).i64(key).raw(inner.array(), inner.position(), inner.remaining());
     }
 }

@@ -10,9 +10,9 @@ import io.driftwood.wire.Writer;
  * @param token the digest of the token that a program showed. It is left empty except in a renewal or a write
  * @param inner a view of the frame, not a copy
  */
-public record RelayedMessage(int from, int relay, String token, Reader inner) implements MessageBody {
+public record RelayedMessage(int from, int loop, int relay, String token, Reader inner) implements MessageBody {
     public static RelayedMessage read(Reader in) {
-        return new RelayedMessage(in.i32(), in.i32(), in.string(), in);
+        return new RelayedMessage(in.i32(), in.u8(), in.i32(), in.string(), in);
     }
 
     @Override
@@ -22,6 +22,6 @@ public record RelayedMessage(int from, int relay, String token, Reader inner) im
 
     @Override
     public void write(Writer out) {
-        out.i32(from).i32(relay).string(token).raw(inner.array(), inner.position(), inner.remaining());
+        out.i32(from).u8(loop).i32(relay).string(token).raw(inner.array(), inner.position(), inner.remaining());
     }
 }

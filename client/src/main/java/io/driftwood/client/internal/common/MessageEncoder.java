@@ -9,10 +9,14 @@ import io.driftwood.wire.message.ProgramHeader;
  * Turns a message into a frame, with the program's id and key, and what it has seen of the group, where the message calls for them.
  */
 public final class MessageEncoder {
-    public final Milestones seen = new Milestones();
+    public final Milestones seen;
 
     private final Writer out = new Writer(1024);
     private final ProgramHeader header = new ProgramHeader();
+
+    public MessageEncoder(Milestones seen) {
+        this.seen = seen;
+    }
 
     /** All are 0 until the program has joined. */
     public void identify(int program, long key, int loop) {

@@ -1,21 +1,20 @@
 package io.driftwood.client.internal.common;
 
 import io.driftwood.wire.Milestone;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** F7: how far the program has seen each group commit. */
+/** F7: how far the program has seen each group commit. Its loops share one, since what one has read, another may act on. */
 public final class Milestones {
-    private final List<Milestone> byGroup = new ArrayList<>();
+    private final Map<Integer, Milestone> byGroup = new ConcurrentHashMap<>();
 
     public void saw(int group, Milestone next) {
-        while (byGroup.size() <= group) byGroup.add(Milestone.NONE);
-        if (next.isAfter(of(group))) byGroup.set(group, next);
+        if (next.isAfter(of(group))) byGroup.merge(group, next, (known, news) -> news.isAfter(known) ? news : known);
     }
 
     public Milestone of(int group) {
-        return group < byGroup.size() ? byGroup.get(group) : Milestone.NONE;
+        return byGroup.getOrDefault(group, Milestone.NONE);
     }
 
     public boolean hasSeen(int group) {
@@ -25,7 +24,7 @@ public final class Milestones {
     /** Those that it has seen anything of. */
     public BitSet groups() {
         BitSet groups = new BitSet();
-        for (int group = 0; group < byGroup.size(); group++) groups.set(group, hasSeen(group));
+        byGroup.keySet().forEach(groups::set);
         return groups;
     }
 }

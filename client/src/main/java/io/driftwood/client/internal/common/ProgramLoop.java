@@ -3,6 +3,7 @@ package io.driftwood.client.internal.common;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,30 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramLoop {
     public static final long MS = 1_000_000;
 
+    /** Its place among the program's loops. The first, which is 0, has the lease. */
+    public final int index;
+
     private final Loop loop;
+    private final Consumer<Runnable> mailbox;
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private long nowNs;
     private @Nullable CallFailure ended;
 
-    public ProgramLoop(Loop loop) {
+    public ProgramLoop(Loop loop, int index, Consumer<Runnable> mailbox) {
         this.loop = loop;
+        this.index = index;
+        this.mailbox = mailbox;
         readClock();
+    }
+
+    /** The one method that the program's other loops may call. The task runs here, after all that any thread has posted before. */
+    public void post(Runnable task) {
+        mailbox.accept(task);
+    }
+
+    /** A shard knows transactions and claims by their program and a number, so each loop counts from a start of its own. */
+    public long numbersFrom() {
+        return (long) index << 56;
     }
 
     /** The time when the current piece of the turn began. */

@@ -6,7 +6,6 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
-import io.driftwood.client.internal.roots.ProgramRoots;
 import io.driftwood.client.internal.routing.ClusterMapCache;
 import io.driftwood.client.internal.routing.CoordinatorLocator;
 import io.driftwood.platform.Link;
@@ -19,6 +18,7 @@ import io.driftwood.wire.message.LeaveMessage;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.RenewMessage;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public final class Lease {
     private final MessageEncoder encoder;
     private final ClusterMapCache maps;
     private final CoordinatorLocator coordinator;
-    private final ProgramRoots roots;
+    private final LongSupplier handles;
     private final Consumer<CallFailure> giveUp;
 
     private State state = State.OUTSIDE;
@@ -42,7 +42,6 @@ public final class Lease {
     private String obstacle = "the cluster's directory is out of reach";
     private long leaseMs;
     private long nonce;
-    private int id;
 
     private LeaveMessage farewell = new LeaveMessage(0, false);
     private @Nullable Caller<Void> joining;
@@ -70,18 +69,14 @@ public final class Lease {
             MessageEncoder encoder,
             ClusterMapCache maps,
             CoordinatorLocator coordinator,
-            ProgramRoots roots,
+            LongSupplier handles,
             Consumer<CallFailure> giveUp) {
         this.loop = loop;
         this.encoder = encoder;
         this.maps = maps;
         this.coordinator = coordinator;
-        this.roots = roots;
+        this.handles = handles;
         this.giveUp = giveUp;
-    }
-
-    public int id() {
-        return id;
     }
 
     public void join(String name, long leaseMs, long timeoutNs, Caller<Void> caller) {
@@ -135,7 +130,7 @@ public final class Lease {
                                 nonce, name, leaseMs, maps.routes().map().cluster()));
             case JOINED -> {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
-                send(node, new RenewMessage(roots.handles()));
+                send(node, new RenewMessage(handles.getAsLong()));
             }
             case LEAVING -> send(node, farewell);
             case OUTSIDE, GONE -> {}
@@ -167,9 +162,6 @@ public final class Lease {
     }
 
     public void joined(Link from, JoinedMessage joined) {
-        roots.report().joined(joined.boundary());
-        id = joined.program();
-        encoder.identify(id, joined.key(), 0);
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = state == State.JOINING ? State.JOINED : State.LEAVING;
         farewell = new LeaveMessage(

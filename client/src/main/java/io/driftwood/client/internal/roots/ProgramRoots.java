@@ -10,9 +10,10 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the program holds, as the layers above see it. {@link RootTable} lists it all, {@link RootReport} tells the
+ * What one of the program's loops holds, as the layers above see it. {@link RootTable} lists it all, {@link RootReport} tells the
  * global mark, and {@link RootUpdates} tells each shard's local collector.
  */
 public final class ProgramRoots implements RequestListener {
@@ -20,9 +21,22 @@ public final class ProgramRoots implements RequestListener {
     private final RootReport report;
     private final RootUpdates updates;
 
-    public ProgramRoots(ProgramLoop loop, MessageEncoder encoder, ShardSessions sessions) {
+    private final JointReport joint;
+    private final LentSets lent;
+
+    /** @param first those of the program's first loop, unless this is it */
+    public ProgramRoots(
+            ProgramLoop loop, MessageEncoder encoder, ShardSessions sessions, @Nullable ProgramRoots first) {
+        joint = first == null ? new JointReport(encoder) : first.joint;
         updates = new RootUpdates(loop, encoder, table, sessions);
-        report = new RootReport(loop, encoder, table, sessions);
+        report = new RootReport(loop, encoder, table, sessions, joint);
+        lent = new LentSets(loop, joint::loop, this::release, updates);
+        joint.add(report);
+    }
+
+    /** Only the first loop may use it. */
+    public JointReport jointReport() {
+        return joint;
     }
 
     public RootReport report() {
@@ -46,6 +60,11 @@ public final class ProgramRoots implements RequestListener {
             long ref = Bytes.i64(bytes, imageAt + ObjectLayout.refOffset(field));
             if (ref != Refs.NULL) hold(rootSet, ref);
         }
+    }
+
+    /** Releases a scope's set, which other loops may have borrowed from. */
+    public void close(RootSet rootSet) {
+        lent.close(rootSet);
     }
 
     public void release(RootHolder holder) {
@@ -76,7 +95,11 @@ public final class ProgramRoots implements RequestListener {
 
     /** Does a slice of the scan, if there is one. True if more remains. */
     public boolean scanSome() {
-        return table.step();
+        // T6: a lent set may be the last that can tell the mark of a reference, so it must last until this loop's
+        // instant.
+        report.catchUp();
+        boolean more = lent.releaseSome();
+        return table.step() || more;
     }
 
     /** Every request that has not ended, wherever it is waiting. */

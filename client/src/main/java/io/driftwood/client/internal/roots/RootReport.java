@@ -12,20 +12,20 @@ import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.MarkAckMessage;
-import io.driftwood.wire.message.ReportedMessage;
 import io.driftwood.wire.message.RootsMessage;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The program's root scan for a global mark (G2), and the outage boundary that it keeps during an outage (Q1 to Q4).
+ * One loop's root scan for a global mark (G2), and the outage boundary that it keeps during an outage (Q1 to Q4).
  *
  * <p>It marks all that it held when it was asked, and all that comes back in replies to frames that were outstanding
  * then. Without the latter, a swap that ran before BARRIER_ON could hand it the only reference to an object after it had
  * reported. A request that was still queued is like one made later: its own references are marked, and that is enough.
  */
 public final class RootReport implements RootTable.Scanner {
-    private final MessageEncoder encoder;
+    final ProgramLoop loop;
+    private final JointReport joint;
     private final RootTable table;
     private final ShardSessions sessions;
     private final ByShard<ShardReport> parts = new ByShard<>();
@@ -40,10 +40,10 @@ public final class RootReport implements RootTable.Scanner {
     private int awaited;
 
     private boolean markingReply;
-    private @Nullable Link asker;
 
-    RootReport(ProgramLoop loop, MessageEncoder encoder, RootTable table, ShardSessions sessions) {
-        this.encoder = encoder;
+    RootReport(ProgramLoop loop, MessageEncoder encoder, RootTable table, ShardSessions sessions, JointReport joint) {
+        this.loop = loop;
+        this.joint = joint;
         this.table = table;
         this.sessions = sessions;
         sessions.listen(session -> parts.add(session.shard, new ShardReport(loop, encoder, this, session)));
@@ -58,12 +58,20 @@ public final class RootReport implements RootTable.Scanner {
         kept = latest;
     }
 
-    public void asked(Link from, RootsMessage question) {
-        long asked = question.cycle();
-        if (asked < cycle) return;
-        asker = from;
-        if (asked > cycle) begin(asked, question.boundary(), question.shards());
-        else if (awaited == 0) answer();
+    /** The same for a loop that starts late. */
+    void startFrom(RootReport first) {
+        cycle = first.cycle;
+        kept = first.kept;
+    }
+
+    long boundary() {
+        return kept.id();
+    }
+
+    /** Takes this loop's instant, if the program has been asked for a report since the last. */
+    void catchUp() {
+        RootsMessage question = joint.question();
+        if (question.cycle() > cycle) begin(question.cycle(), question.boundary(), question.shards());
     }
 
     private void begin(long next, OutageBoundary boundary, int[] shards) {
@@ -135,7 +143,7 @@ public final class RootReport implements RootTable.Scanner {
 
     private void answer() {
         marked = null;
-        if (asker != null) asker.send(encoder.frame(Refs.DIRECTORY, new ReportedMessage(cycle, kept.id())));
+        joint.reported(loop, cycle, kept.id());
     }
 
     /** Q3, Q4: closing lets go of every request, and an unanswered write may have reached an absent shard. */

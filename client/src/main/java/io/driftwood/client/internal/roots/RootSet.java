@@ -4,9 +4,10 @@ import io.driftwood.client.internal.common.RefFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/** What one scope holds. Any thread may make one, and only the loop touches it after that. */
+/** What one scope holds. Any thread may make one, and only the scope's loop touches it after that, but for {@link #borrowers}. */
 public final class RootSet extends RootHolder {
     private static final long[] EMPTY = {};
 
@@ -14,6 +15,13 @@ public final class RootSet extends RootHolder {
     private static final int CHUNK = 4096;
 
     private static final int FILTER_FROM = 256;
+
+    private static final int CLOSING = 1 << 31;
+    private static final AtomicIntegerFieldUpdater<RootSet> BORROWERS =
+            AtomicIntegerFieldUpdater.newUpdater(RootSet.class, "borrowers");
+
+    /** A bit for each other loop that may be given its references. Once it is closing, no more are added ({@link LentSets}). */
+    private volatile int borrowers;
 
     private long[] last = EMPTY;
     private List<long[]> full = List.of();
@@ -24,6 +32,31 @@ public final class RootSet extends RootHolder {
 
     public boolean isReleased() {
         return released;
+    }
+
+    /** From any thread, before it posts work with one of these references to another loop. It does nothing once the set is closing. */
+    public void lendTo(int loop) {
+        if (!isLentTo(loop))
+            BORROWERS.accumulateAndGet(this, 1 << loop, (now, bit) -> (now & CLOSING) == 0 ? now | bit : now);
+    }
+
+    /** On that loop: whether it may still take these references. */
+    public boolean isLentTo(int loop) {
+        return (borrowers & (1 << loop)) != 0;
+    }
+
+    boolean isClosing() {
+        return (borrowers & CLOSING) != 0;
+    }
+
+    /** Returns the loops that it has been lent to, as bits. */
+    int beginClosing() {
+        return BORROWERS.getAndAdd(this, CLOSING);
+    }
+
+    /** On a loop that has borrowed it. True if no other still has it. */
+    boolean giveBack(int loop) {
+        return BORROWERS.addAndGet(this, -(1 << loop)) == CLOSING;
     }
 
     /** False if it is known to be here already. */

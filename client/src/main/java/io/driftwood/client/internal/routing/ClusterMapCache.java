@@ -110,9 +110,13 @@ public final class ClusterMapCache {
         ask(node);
     }
 
-    /** The directory has said which version is the latest. */
+    /** This node has a map of that version. */
     public void heardOf(Link from, long version) {
         if (version > routes.map().version()) refreshFrom(from);
+    }
+
+    /** The directory has said which version is the latest. */
+    public void latestIs(long version) {
         if (version == routes.map().version()) latestAtNs = loop.now();
     }
 

@@ -61,6 +61,7 @@ public final class Dispatcher implements OutcomeHandler {
         this.forwarding = forwarding;
         this.listener = listener;
         this.passed = new PassedReplies(loop, this);
+        lastClaim = -loop.numbersFrom();
         sessions.deliverTo(this);
     }
 

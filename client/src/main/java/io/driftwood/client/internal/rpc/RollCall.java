@@ -29,6 +29,9 @@ public final class RollCall {
     private final ShardSessions sessions;
     private final Milestones seen;
     private final Map<Integer, Held> held = new TreeMap<>();
+    /** For each shard, the past in which this loop last went on with it. */
+    private final Map<Integer, Integer> wentOnIn = new TreeMap<>();
+
     private BitSet awaited = new BitSet();
 
     /** When the latest began, or else the program. */
@@ -43,8 +46,17 @@ public final class RollCall {
         beganNs = loop.now();
     }
 
+    /** For a loop that starts late. A restart from before that may still be news to the program. */
+    public void countFrom(RollCall first) {
+        beganNs = first.beganNs;
+    }
+
     public void restarted(int shard, Link leader, RestartedMessage news, Runnable askDirectory) {
         Milestone known = seen.of(shard);
+        if (news.milestone().past() == known.past() && wentOnIn.getOrDefault(shard, 0) != known.past()) {
+            // Another of the program's loops has called the roll, while this one's frames were being turned away.
+            goOn(shard, new Held(leader, known));
+        }
         // It answers a frame that was sent before the news was taken in.
         if (news.milestone().past() == known.past() || !news.milestone().isAfter(known)) return;
         boolean isOldNews = !seen.hasSeen(shard) && news.upNs() > loop.now() - beganNs;
@@ -96,6 +108,7 @@ public final class RollCall {
 
     private void goOn(int shard, Held at) {
         seen.saw(shard, at.milestone());
+        wentOnIn.put(shard, at.milestone().past());
         sessions.get(shard).sendAgain(at.leader());
     }
 }

@@ -49,6 +49,12 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return writes.stream().anyMatch(Access.SetRoot.class::isInstance);
     }
 
+    /** Whether it sends or acknowledges a message. */
+    public boolean usesChannels() {
+        for (int i = 0; i < writes.size(); i++) if (writes.get(i).isOnChannel()) return true;
+        return false;
+    }
+
     public boolean sends() {
         for (int i = 0; i < writes.size(); i++) if (writes.get(i) instanceof Access.Send) return true;
         return false;

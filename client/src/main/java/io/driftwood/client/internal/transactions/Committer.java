@@ -65,6 +65,7 @@ public final class Committer {
             BlankPools pools,
             IntSupplier program) {
         this.program = program;
+        lastNumber = loop.numbersFrom();
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.selector = selector;

@@ -52,6 +52,7 @@ public final class Contention {
     public Contention(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ForwardingCache forwarding) {
         this.selector = selector;
         this.loop = loop;
+        lastNumber = loop.numbersFrom();
         this.dispatcher = dispatcher;
         this.forwarding = forwarding;
     }

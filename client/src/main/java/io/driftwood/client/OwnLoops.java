@@ -1,0 +1,146 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.threads.LoopDemand;
+import io.driftwood.platform.Link;
+import io.driftwood.transport.EventLoop;
+import io.driftwood.transport.LoopThread;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A program's own threads and sockets. It has one loop until it has joined, and starts others when its load needs them. */
+final class OwnLoops {
+    private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.client.Driftwood");
+
+    /** By how much of their time two loops may differ in being busy, before scopes are moved from one to the other. */
+    private static final double UNEVEN = 0.1;
+
+    final Engine first;
+    /** Completes when every loop has stopped. */
+    final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private final Options options;
+    private final Link.Role role;
+    private final BiConsumer<Engine, Throwable> onFailure;
+    private final List<Running> loops = new CopyOnWriteArrayList<>();
+    private final AtomicInteger unstopped = new AtomicInteger();
+
+    // The rest is the first loop's.
+    private final LoopDemand demand;
+    private long reviewedNs;
+    /** Less than was asked for, once a loop could not be started. */
+    private int mostLoops;
+
+    /** @param onFailure runs on the thread of a loop that has thrown, which is then gone */
+    OwnLoops(Options options, Link.Role role, BiConsumer<Engine, Throwable> onFailure) {
+        this.options = options;
+        this.role = role;
+        this.onFailure = onFailure;
+        demand = new LoopDemand(options.leastLoops, options.mostLoops);
+        mostLoops = options.mostLoops;
+        first = start(null);
+    }
+
+    private final class Running {
+        final EventLoop loop;
+        long busyNsAtReview;
+
+        @Nullable
+        Engine engine;
+
+        Running(String name) {
+            loop = EventLoop.forClient(name, role, options.credentials);
+        }
+
+        /** On the new thread, while the one that has started it waits. So a program never counts on a loop that has no thread. */
+        Engine makeEngine(@Nullable Engine beside) {
+            Engine made = new Engine(options, loop, loop, loop::wake, loop, beside);
+            loop.onRefused(made.program::turnedAwayBy).onUnresolved(made.program::unresolved);
+            loop.pollWhile(made.waiters::isWorthPolling);
+            loop.spaceTurns(() -> made.program.isBusy() ? options.lingerNs : 0);
+            engine = made;
+            return made;
+        }
+
+        long busyNsSinceReview() {
+            long before = busyNsAtReview;
+            busyNsAtReview = loop.busyNs();
+            return busyNsAtReview - before;
+        }
+    }
+
+    private Engine start(@Nullable Engine beside) {
+        Running next = new Running("driftwood-" + options.name + (beside == null ? "" : "-loop-" + loops.size()));
+        if (options.addresses != null) next.loop.rememberIn(options.addresses);
+        next.loop.start(() -> next.makeEngine(beside));
+        Engine engine = Objects.requireNonNull(next.engine);
+        loops.add(next);
+        unstopped.incrementAndGet();
+        var unused = next.loop.stopped().whenComplete((nothing, thrown) -> {
+            if (thrown != null) onFailure.accept(engine, thrown);
+            if (unstopped.decrementAndGet() == 0) stopped.complete(null);
+        });
+        return engine;
+    }
+
+    /** On the first loop, once the program has joined. */
+    void followLoad() {
+        use(options.leastLoops);
+        if (options.mostLoops > 1) reviewLater();
+    }
+
+    private void reviewLater() {
+        reviewedNs = first.loop.nanoTime();
+        first.loop.schedule(LoopDemand.PERIOD_NS, this::review);
+    }
+
+    private void review() {
+        double periodNs = (double) (first.loop.nanoTime() - reviewedNs);
+        List<Double> busy = loops.stream()
+                .map(each -> each.busyNsSinceReview() / periodNs)
+                .toList()
+                .subList(0, first.all.onDuty());
+        // Equal shares are not equal loads. The first loop has the channels too, and a long-lived scope stays where it
+        // is.
+        double most = Collections.max(busy);
+        double least = Collections.min(busy);
+        if (most - least > UNEVEN) first.all.moveShift(busy.indexOf(most), busy.indexOf(least));
+        use(demand.review(busy.size(), busy.stream().mapToDouble(share -> share).sum()));
+        reviewLater();
+    }
+
+    private void use(int count) {
+        if (!first.program.isRunning()) return;
+        try {
+            while (loops.size() < Math.min(count, mostLoops)) first.all.add(start(first));
+        } catch (RuntimeException | OutOfMemoryError noThreadOrDescriptor) {
+            mostLoops = loops.size();
+            LoopThread.callBack(() -> LOG.warn(
+                    "the client could not start another loop, and goes on with those that it has",
+                    noThreadOrDescriptor));
+        }
+        first.all.putOnDuty(count);
+    }
+
+    long packetsSent() {
+        return loops.stream()
+                .mapToLong(each -> each.loop.traffic().packetsSent())
+                .sum();
+    }
+
+    /** On that engine's loop. */
+    void stop(Engine engine) {
+        loops.get(engine.program.loopIndex()).loop.close();
+    }
+
+    void awaitThreads() {
+        for (Running each : loops) each.loop.awaitThread();
+    }
+}

@@ -1,0 +1,46 @@
+# Several loops in a program
+
+**Decision.** A program may have up to 16 loops behind one `Driftwood` and one lease. Each is a whole client, with its own sockets, sessions, pools and roots. A scope stays on one loop, and nothing is done
+for a reference that crosses to another: the scope that lent it closes in two steps instead (T6). Loops are added only while the load needs them, and only if `Options.loops` allows it.
+
+**The problem.** One thread did all of a client's work, and ran all its callbacks. A program that needed more had to open several clients, and those can't share a handle, a schema or a collection's cache.
+Each also has a lease of its own, and owes each cycle a report.
+
+## A handle that crosses
+
+A thread makes a call in a scope of loop A, with a handle from a scope of loop B, and then closes that scope. With one mailbox, the order of those two was all the proof that was needed. With two, three things go wrong.
+
+1. B may let go before A has taken hold.
+2. A may take its instant for a report before it has the reference, and B after it has let go. Neither marks it.
+3. The shard lent the object to B's session. B says that it holds it no more, and local collection frees it.
+
+| option | |
+|---|---|
+| One table of roots for all loops, under a lock | Not built. A replan holds some 25 references, and each would write to memory that all loops share. Each loop's root updates would scan every loop's roots. |
+| [On paper](next-frames.md): from its instant, a loop marks all that another hands it, until a second round of messages says that every loop has had its instant. Each crossing is told to the lender, to be exported | Not built. It costs a message to another thread for each crossing, and the commonest handles, a map's branches or an order book, cross in every call. It adds a round to each report, and does not solve the first problem. |
+| A count of uses on the lender | Not built. It is two atomic writes for each call, to a line that every thread shares. |
+| A program for each loop | Not built. It needs the same rules for crossing, and one could expire without the others. |
+| **Mark the scope as lent, and do the work when it closes** | Chosen. |
+
+The mark is a bit for each borrowing loop, which is set once and after that only read. When such a scope closes, the closing passes through each borrower's mailbox, which solves the first problem.
+Its own loop then takes its instant, if any loop has been asked, and only then lets go. That is the rule of Chandy and Lamport's snapshot, and solves the second. It exports all that the scope held, which solves the third.
+`LentSets` has the steps.
+
+The price is that all of a lent scope's objects wait for a cycle, and not only those that crossed. Scopes that lend are mostly long-lived ones, whose objects are old. The exception is a scope on a further loop that uses a channel.
+
+## What stays on the first loop
+
+The lease, watches, the automatic scope, and all work on channels. A program's sends to a channel have one order, whichever scopes make them, and a thread that closes a scope and receives again must get its released message back first.
+So those calls go straight from the caller's thread to the first loop's mailbox. I first meant to pass them on from the scope's own loop, which needs no change to a transaction. But the closing of a scope could then overtake the
+acknowledgement that was made just before it.
+
+## Why the default is one loop
+
+The released manual says that futures complete on one thread, and that callbacks run one at a time while none is slow. A program that relied on that would break only under heavy load, which is the worst time to find out.
+Spreading only blocking calls would keep most of that promise. But a scope gets its loop before anyone knows how it will be used, and a blocking transaction can chain work to `readAsync`.
+
+## How it is checked
+
+Two seeds in five give each program up to three more loops, some of them slow and some started late. Each call and each kept handle has a scope of its own, so most references cross.
+Seeds catch `crossing-not-exported`, `report-of-one-loop` and `loops-share-numbers` at once. They did not catch `lent-set-released-at-once` in 120, since that needs a loop to lag by a whole cycle.
+It is scripted in `SeveralLoopsTest`, with `report-without-loop-barrier`, `contact-by-other-loop` and `milestones-per-loop`. The simulator has one thread, so races on memory are left to `ClientLoopsTest` and the benchmark's audit.
