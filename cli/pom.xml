@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-embedded</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
       <artifactId>driftwood-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

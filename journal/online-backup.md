@@ -24,7 +24,12 @@ A checkpoint's file is paced and budgeted already, and a reader keeps it. The co
 
 The files are the checkpoints' own chunks, unpacked. So a backup is in a disk format, and a later release's `convert` must learn to read it.
 
+## Reading one
+
+To restore into an embedded cluster would take three copies in memory, a temporary directory, and sockets that any local user could read through. To decode the files apart from the shard would repeat its logic, down to
+finishing the transactions that the cut caught half way. So `BackupHeap` loads real shards, gives each a log that commits at once, and lets them settle among themselves. An ordinary client talks to them through memory.
+
 ## Not done
 
-A program can't open a backup without a cluster, and there is no `export`. Torture takes no backups of this kind: the simulator does, during its faults, and restores one on another number of nodes.
+A backup that is read or exported must fit in one machine's memory, and an export shows a map's nodes rather than its keys. Torture takes no backups of this kind: the simulator does, during its faults, and restores one on another number of nodes.
 All the data passes through the machine that runs `backup`, though not through any one in a restore.

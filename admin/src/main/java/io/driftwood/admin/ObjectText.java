@@ -9,7 +9,6 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -38,7 +37,7 @@ public final class ObjectText {
                 List<Component> components = types.components(type);
                 return text + " is " + kind(types, type) + " of " + Units.bytes(image.length) + ", at "
                         + Leaders.address(status, Refs.shard(ref)) + ".\n"
-                        + (components.isEmpty() ? fields(image, header) : named(components, image, header));
+                        + (components.isEmpty() ? fields(image, header) : named(components, image));
             }
             text.append(" has migrated.\n");
             ref = Bytes.i64(image, ObjectLayout.refOffset(0));
@@ -99,41 +98,30 @@ public final class ObjectText {
         };
     }
 
-    private static Table named(List<Component> components, byte[] image, long header) {
+    private static Table named(List<Component> components, byte[] image) {
         var table = new Table("FIELD", "VALUE");
-        for (Component component : components) table.row(component.name(), value(component, image, header));
+        for (Component component : components) table.row(component.name(), value(component, new ObjectImage(image)));
         return table;
     }
 
-    private static Object value(Component component, byte[] image, long header) {
-        if (component.refField() >= ObjectLayout.refs(header)
-                || component.longField() >= ObjectLayout.longs(header)
-                || component.bytesField() >= ObjectLayout.blobs(header)) return "(added since this object was written)";
-        if (component.longField() != Component.NONE)
-            return component.valueOf(Bytes.i64(image, ObjectLayout.longOffset(header, component.longField())));
-        long ref = component.refField() == Component.NONE
-                ? Refs.NULL
-                : Bytes.i64(image, ObjectLayout.refOffset(component.refField()));
+    private static Object value(Component component, ObjectImage object) {
+        if (!object.has(component)) return "(added since this object was written)";
+        if (component.longField() != Component.NONE) return component.valueOf(object.number(component.longField()));
+        long ref = object.ref(component.refField());
         if (component.bytesField() == Component.NONE) return Refs.format(ref);
-        String value = contents(component, image);
+        String value = contents(component, object);
         return ref == Refs.NULL ? value : value + ", with its handles in " + Refs.format(ref);
     }
 
-    private static String contents(Component component, byte[] image) {
+    private static String contents(Component component, ObjectImage object) {
         int field = component.bytesField();
-        byte[] bytes = Arrays.copyOfRange(
-                image, ObjectLayout.blobOffset(image, 0, field), ObjectLayout.blobOffset(image, 0, field + 1));
-        Object value;
-        try {
-            value = component.valueOf(bytes);
-        } catch (RuntimeException notOfItsType) {
-            value = bytes;
-        }
+        byte[] image = object.image();
+        Object value = object.contents(component);
         if (value instanceof byte[]) return blob(image, field, false);
         if (value != null && component.type().equals("String")) return blob(image, field, true);
         String text = text(value);
         return text.length() > MAX_CHARS
-                ? text.substring(0, MAX_CHARS) + "... (" + Units.bytes(bytes.length) + ")"
+                ? text.substring(0, MAX_CHARS) + "... (" + Units.bytes(object.bytes(field).length) + ")"
                 : text;
     }
 

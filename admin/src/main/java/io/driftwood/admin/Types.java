@@ -7,6 +7,7 @@ import io.driftwood.client.typed.Component;
 import io.driftwood.client.typed.Declaration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The names that programs have given to types and their fields. Where there are none, numbers are shown. */
@@ -18,11 +19,15 @@ public final class Types {
     private static final List<String> COLLECTIONS = List.of(
             "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap node", "HeapMap index node", "List");
 
-    private final ClusterOptions cluster;
+    private final Supplier<Map<Integer, Declaration>> source;
     private @Nullable Map<Integer, Declaration> declared;
 
     public Types(ClusterOptions cluster) {
-        this.cluster = cluster;
+        source = () -> fetch(cluster);
+    }
+
+    public Types(Map<Integer, Declaration> declared) {
+        source = () -> declared;
     }
 
     String name(int type) {
@@ -54,11 +59,11 @@ public final class Types {
         if (type < FIRST_RESERVED) return null;
         String part = partOfCollection(type);
         if (part != null) return new Declaration(part, List.of());
-        if (declared == null) declared = fetch();
+        if (declared == null) declared = source.get();
         return declared.get(type);
     }
 
-    private Map<Integer, Declaration> fetch() {
+    private static Map<Integer, Declaration> fetch(ClusterOptions cluster) {
         try (Driftwood heap = cluster.visit();
                 Scope scope = heap.scope()) {
             return Declaration.inHeap(scope);

@@ -13,7 +13,9 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -80,15 +82,21 @@ final class GetCommand implements Runnable {
 
     private static void listRoots(Scope scope) {
         var table = new Table("ROOT", "OBJECT");
+        roots(scope).forEach((name, id) -> table.row(name, Refs.format(id)));
+        System.out.print(table);
+    }
+
+    static Map<String, Long> roots(Scope scope) {
+        Map<String, Long> roots = new LinkedHashMap<>();
         for (List<String> page = scope.listRoots("", PAGE);
                 !page.isEmpty();
                 page = scope.listRoots(page.getLast(), PAGE)) {
             for (String name : page) {
                 Ref target = scope.getRoot(name);
-                if (target != null) table.row(name, Refs.format(target.id()));
+                if (target != null) roots.put(name, target.id());
             }
         }
-        System.out.print(table);
+        return roots;
     }
 
     private void showRoot(Scope scope, String name) {

@@ -54,6 +54,7 @@ import picocli.CommandLine.Option;
             SalvageCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ExportCommand.class,
             ConvertCommand.class,
             SimulateCommand.class,
             TortureCommand.class,

@@ -243,6 +243,7 @@ final class Interpreter {
     }
 
     private void write(Op op, boolean first) {
+        mutator.checkWritable();
         switch (op) {
             case ALLOCATE -> results.ref(operands.allocate(in));
             case GROW -> grow(writable());

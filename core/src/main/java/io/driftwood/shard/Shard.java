@@ -105,6 +105,11 @@ public final class Shard implements StateMachine {
         if (term != null && term.log.admitsTask(Priority.SMALL)) term.log.confirm(() -> task.accept(term));
     }
 
+    /** Refuses programs' writes from now on. Only a shard that has no other member may do so. */
+    public void makeReadOnly() {
+        state.mutator.makeReadOnly();
+    }
+
     public GcCommandHandler gcCommandHandler() {
         return leader == null ? (_, _) -> {} : leader.collector;
     }

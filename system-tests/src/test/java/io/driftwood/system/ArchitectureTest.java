@@ -43,7 +43,7 @@ class ArchitectureTest {
             Map.entry("shard", "heap gc raft"),
             Map.entry("directory", "founding gc raft routing"),
             Map.entry("founding", "directory raft storage"),
-            Map.entry("backup", "directory founding raft storage"),
+            Map.entry("backup", "directory founding gc raft shard storage"),
             Map.entry("salvage", "directory founding raft storage"),
             Map.entry("node", "backup founding gc directory raft routing salvage shard storage"),
             Map.entry("server", "backup founding directory node raft shard storage transport salvage"),
@@ -51,13 +51,13 @@ class ArchitectureTest {
             Map.entry("convert", "founding node raft server shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
-            Map.entry("embedded", "client node server transport"),
+            Map.entry("embedded", "backup client node server transport"),
             Map.entry("spring", "client embedded"),
             Map.entry("admin", "client server transport salvage"),
             Map.entry("bench", "admin client freight"),
             Map.entry(
                     "cli",
-                    "admin backup bench client convert directory node salvage server simulator storage torture transport"),
+                    "admin backup bench client convert directory embedded node salvage server simulator storage torture transport"),
             Map.entry("build", ""),
             Map.entry("testing", ""));
 

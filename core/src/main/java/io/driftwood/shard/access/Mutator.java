@@ -31,6 +31,7 @@ public final class Mutator {
     private final LockTable locks;
     private final ClaimTable claims;
     private long limitBytes;
+    private boolean isReadOnly;
     private long overdraftBytes;
     private long blanksMet;
 
@@ -48,6 +49,15 @@ public final class Mutator {
         this.heap = heap;
         this.collector = collector;
         this.undo = new UndoLog(heap);
+    }
+
+    /** For a backup that is being read. A transaction that only reads can still take its locks. */
+    public void makeReadOnly() {
+        isReadOnly = true;
+    }
+
+    public void checkWritable() {
+        if (isReadOnly) throw new RequestFailure("a backup can only be read");
     }
 
     public void setLimit(long bytes) {

@@ -108,6 +108,7 @@ public final class Commits {
     private boolean checkAtHome(Reader in, int program) {
         boolean ignoresClaims = in.bool();
         while (isGuardNext(in)) if (!guards.holds(Op.read(in), in, program)) return false;
+        if (in.hasMore()) mutator.checkWritable();
         if (!edits.check(in, program, ignoresClaims, null)) return false;
         checkPutsAndRoom(in, true);
         return true;
@@ -149,6 +150,7 @@ public final class Commits {
         }
         for (long object : read.keySet()) checkSharable(object, ignoresClaims);
         List<Lock> wanted = new ArrayList<>();
+        if (in.hasMore()) mutator.checkWritable();
         if (!edits.check(in, id.program(), ignoresClaims, wanted)) return false;
         checkPutsAndRoom(in, false);
         for (Lock lock : wanted) if (lock instanceof Lock.Exclusive) read.remove(lock.object());
@@ -180,6 +182,7 @@ public final class Commits {
     }
 
     private boolean leaseRefs(Reader in, Results results) {
+        mutator.checkWritable();
         int sizeClass = in.u8();
         int least = in.u16();
         int most = in.u16();

@@ -3,9 +3,11 @@ package io.driftwood.system.processes;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
@@ -13,6 +15,11 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.embedded.OpenBackup;
 import io.driftwood.system.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,13 +66,18 @@ class OnlineBackupTest extends ClusterCase {
 
     /** Returns how many transactions the heap has, which must all be whole. */
     private static long audit(Options options) {
-        try (Driftwood heap = Driftwood.connect(options.connectTimeout(PATIENCE));
-                Scope scope = heap.scope(PATIENCE)) {
+        try (Driftwood heap = Driftwood.connect(options.connectTimeout(PATIENCE))) {
             long before = heap.operator().status().fullCycles();
             await("cycles", () -> {
                 heap.operator().collect();
                 return heap.operator().status().fullCycles() >= before + 3;
             });
+            return audit(heap);
+        }
+    }
+
+    private static long audit(Driftwood heap) {
+        try (Scope scope = heap.scope(PATIENCE)) {
             View cells = scope.read(requireNonNull(scope.getRoot("cells")));
             View first = scope.read(requireNonNull(cells.getRef(0)));
             for (int i = 1; i < cells.refCount(); i++)
@@ -112,6 +124,9 @@ class OnlineBackupTest extends ClusterCase {
             confirmed.set(restored);
             nodes.kill(1, 2, 3, 4, 5);
         }
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("monday"))) {
+            assertEquals(confirmed.get(), audit(backup.heap()));
+        }
 
         driftwood().succeeds("restore --from monday --cluster three --to three --local 3 --port " + lowestPort());
         closing(() -> LocalCluster.stopAll(directory().resolve("three")));
@@ -145,9 +160,58 @@ class OnlineBackupTest extends ClusterCase {
         assertRefused("partial");
     }
 
+    record Port(String name, long berths, List<String> cranes) {}
+
+    record Ship(String name, Handle<Port> boundFor) {}
+
+    @Test
+    void oneIsReadWithAProgramsOwnTypesAndExported() {
+        start(plan(3)).awaitSettled(PATIENCE);
+        var rotterdam = new Port("Rotterdam \"Maas\"", 12, List.of("north", "süd"));
+        Schema live = Schema.declare(connect(), Ship.class);
+        HeapMap<String, Ship> fleet = HeapMap.open(live, "fleet", String.class, Ship.class);
+        try (TypedScope scope = live.scope()) {
+            Handle<Port> port = scope.transact(tx -> tx.create(rotterdam));
+            scope.transact(tx -> tx.create(new Port("Unreachable", 0, List.of())));
+            for (int i = 0; i < 300; i++) fleet.put(scope, "ship " + i, new Ship("Larch " + i, port));
+            driftwood().succeeds("backup --dir cluster --to monday");
+            fleet.remove(scope, "ship 7");
+        }
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("monday"))) {
+            Schema schema = Schema.declare(backup.heap(), Ship.class);
+            HeapMap<String, Ship> then = HeapMap.open(schema, "fleet", String.class, Ship.class);
+            try (TypedScope scope = schema.scope()) {
+                var refusal = assertThrows(BadArgumentException.class, () -> then.remove(scope, "ship 7"));
+                assertTrue(String.valueOf(refusal.getMessage()).contains("can only be read"), refusal::toString);
+                assertThrows(
+                        BadArgumentException.class, () -> scope.update(tx -> tx.setRoot("port", tx.create(rotterdam))));
+                for (int i = 0; i < 300; i++)
+                    assertEquals(
+                            rotterdam,
+                            scope.get(
+                                    requireNonNull(then.get(scope, "ship " + i)).boundFor()));
+            }
+        }
+        String lines = driftwood()
+                .succeeds(
+                        "export --from monday",
+                        "{\"root\":\"fleet\",",
+                        "\"type\":\"" + Port.class.getName(),
+                        "\"name\":\"Rotterdam \\\"Maas\\\"\"",
+                        "\"berths\":12",
+                        "\"cranes\":[\"north\",\"süd\"]");
+        assertEquals(
+                300,
+                lines.lines()
+                        .filter(line -> line.contains("\"type\":\"" + Ship.class.getName()))
+                        .count());
+        assertFalse(lines.contains("Unreachable"));
+    }
+
     private void assertRefused(String why) {
         driftwood().fails("restore --from monday", why);
         driftwood().fails("restore --from monday --cluster new --to new --local 3", why);
+        driftwood().fails("export --from monday", why);
         assertFalse(Files.exists(directory().resolve("new/node-1")));
     }
 }
