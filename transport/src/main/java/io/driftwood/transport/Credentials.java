@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -76,7 +77,11 @@ public final class Credentials {
     private static Credentials withToken(String authorityPem, String token) {
         try {
             return new Credentials(
-                    client(authorityPem).build(), null, CredentialTexts.token(token), List.of(), List.of());
+                    client(authorityPem).sslProvider(SslProvider.JDK).build(),
+                    null,
+                    CredentialTexts.token(token),
+                    List.of(),
+                    List.of());
         } catch (SSLException | IllegalArgumentException e) {
             throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
         }
@@ -103,7 +108,10 @@ public final class Credentials {
         }
     }
 
-    /** From the {@code node} directory that {@code driftwood certs} makes. */
+    /**
+     * From the {@code node} directory that {@code driftwood certs} makes. Netty uses BoringSSL for it where that loads, since the JDK
+     * makes a byte of garbage for each that it decrypts. A program always uses its own JDK's TLS.
+     */
     public static Credentials ofNode(Path directory) {
         String authority = read(directory, AUTHORITY_FILE);
         String certificate = read(directory, CERTIFICATE_FILE);

@@ -2,7 +2,6 @@ package io.driftwood.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
@@ -41,7 +40,7 @@ final class ReadBudget {
         DROPPED_FRAME
     }
 
-    private final ByteBuf shared;
+    private ByteBuf shared;
     private long nodesBytes;
     private long clientsBytes;
     private long lastClientsBytes;
@@ -49,7 +48,7 @@ final class ReadBudget {
     private long readNs;
 
     ReadBudget(ByteBufAllocator allocator) {
-        shared = Unpooled.unreleasableBuffer(allocator.directBuffer(READ_BYTES));
+        shared = allocator.directBuffer(READ_BYTES);
     }
 
     /** At the start of each read. */
@@ -87,11 +86,19 @@ final class ReadBudget {
     }
 
     void close() {
-        shared.unwrap().release();
+        shared.release();
     }
 
-    /** Plain connections all read into one buffer. TLS keeps what it is given, so it needs buffers of its own. */
-    RecvByteBufAllocator allocator(boolean tls, Supplier<Source> source) {
+    /** All connections read into one buffer. TLS keeps what it has been given while a task of its handshake runs, and then we take another. */
+    private ByteBuf lend(ByteBufAllocator allocator) {
+        if (shared.refCnt() > 1) {
+            shared.release();
+            shared = allocator.directBuffer(READ_BYTES);
+        }
+        return shared.clear().retain();
+    }
+
+    RecvByteBufAllocator allocator(Supplier<Source> source) {
         return new DefaultMaxMessagesRecvByteBufAllocator(1) {
             @Override
             public ExtendedHandle newHandle() {
@@ -104,7 +111,7 @@ final class ReadBudget {
                     @Override
                     public ByteBuf allocate(ByteBufAllocator allocator) {
                         int bytes = guess();
-                        return !tls && bytes == READ_BYTES ? shared.clear() : allocator.ioBuffer(bytes);
+                        return bytes == READ_BYTES ? lend(allocator) : allocator.ioBuffer(bytes);
                     }
 
                     @Override

@@ -85,7 +85,7 @@ final class Sockets {
         connections.add(connection);
         channel.config()
                 .setAllocator(context.allocator)
-                .setRecvByteBufAllocator(context.reads.allocator(tls != null, connection::source))
+                .setRecvByteBufAllocator(context.reads.allocator(connection::source))
                 .setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
