@@ -1,6 +1,5 @@
 package io.driftwood.node.loops;
 
-import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
@@ -34,7 +33,6 @@ public final class FrameExchange {
 
     private static final long TURN_NS = 2_000_000;
 
-    private static final long RETRY_NS = 500_000;
     /** Nobody says when a party behind a relay has gone. So past this all are forgotten, and each one's next frame brings it back. */
     private static final int MAX_SENDERS = 1 << 16;
 
@@ -68,7 +66,7 @@ public final class FrameExchange {
     /** Used on the main loop. */
     public final class MainEnd {
         private final Loop loop;
-        private final Alarm retry;
+
         private final IdentityHashMap<Link, Sender> accepted = new IdentityHashMap<>();
         private final IdentityHashMap<Link, SharedLink> dialed = new IdentityHashMap<>();
         /** Those whose real links had bytes waiting when they were last looked at. */
@@ -78,7 +76,6 @@ public final class FrameExchange {
 
         private MainEnd(Loop loop) {
             this.loop = loop;
-            retry = new Alarm(loop);
         }
 
         /** Copies a frame for the other loop, or drops it if that is too far behind. */
@@ -120,9 +117,8 @@ public final class FrameExchange {
 
         /** Posts what has gathered. Call it in every turn. */
         public void flush() {
-            boolean isDone = fromNodes.flush();
-            isDone &= fromClients.flush();
-            if (!isDone) retry.ringWithin(RETRY_NS, loop.nanoTime());
+            fromNodes.flush();
+            fromClients.flush();
         }
 
         /** Lets the other loop see how much waits on the links that it has used. Call it in every turn, once frames have left. */
@@ -155,7 +151,7 @@ public final class FrameExchange {
     /** Used on the other loop. */
     public final class OtherEnd {
         private final Loop loop;
-        private final Alarm retry;
+
         private final FrameHandler handler;
         private final Consumer<Link> onDisconnected;
         private final FrameQueue.Taker<Sender> take = this::take;
@@ -164,7 +160,6 @@ public final class FrameExchange {
             this.loop = loop;
             this.handler = handler;
             this.onDisconnected = onDisconnected;
-            retry = new Alarm(loop);
         }
 
         /** This loop's way to the links of a network of the main loop's, which is called only there. */
@@ -200,7 +195,7 @@ public final class FrameExchange {
 
         /** Posts what has been sent. Call it in every turn. */
         public void flush() {
-            if (!outgoing.flush()) retry.ringWithin(RETRY_NS, loop.nanoTime());
+            outgoing.flush();
         }
     }
 

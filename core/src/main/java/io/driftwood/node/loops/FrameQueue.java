@@ -1,26 +1,28 @@
 package io.driftwood.node.loops;
 
-import static io.driftwood.wire.Invariants.check;
-
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Frames on their way from one loop to another, in order. Each method says which of the two may call it. */
+/**
+ * Frames on their way from one loop to another, in order. Each method says which of the two may call it.
+ *
+ * <p>The sender fills chunks, and each of its messages says how far one has been filled. It writes only beyond that, and the receiver
+ * reads only before it. So a batch takes no buffer of its own, however small it is.
+ */
 final class FrameQueue<P extends FrameQueue.Party> {
     /** An array of this size, with its header, still fits in one of ZGC's small pages. */
-    private static final int BATCH_BYTES = 255 << 10;
+    private static final int CHUNK_BYTES = 255 << 10;
 
-    private static final int MAX_SPARE_BATCHES = 4;
-    /** Beside its bytes, a frame takes a length and two references. */
-    private static final int FRAME_OVERHEAD_BYTES = 24;
-    /** While the receiver has so many to read, frames gather in one, or a stalled loop would be left a batch for each. */
-    private static final int MAX_SMALL_BATCHES = 32;
+    private static final int CHUNK_FRAMES = 512;
+    private static final int MAX_SPARE_CHUNKS = 8;
+    /** Beside its bytes, a frame takes its place in a chunk, and perhaps a message. */
+    private static final int FRAME_OVERHEAD_BYTES = 96;
 
     /** Whom a frame is from or for. Only the sending loop calls it. */
     interface Party {
@@ -35,25 +37,59 @@ final class FrameQueue<P extends FrameQueue.Party> {
     private final Loop receiver;
     private final Runnable onArrival;
 
-    // The sender's.
-    private final ArrayDeque<Batch> posted = new ArrayDeque<>();
-    private final ArrayDeque<Batch> spare = new ArrayDeque<>();
-    private @Nullable Batch open;
+    // The sender's. It is filling the last of those in use.
+    private final ArrayDeque<Chunk> inUse = new ArrayDeque<>();
+    private final ArrayDeque<Chunk> spare = new ArrayDeque<>();
     private int heldBytes;
 
     // The receiver's.
     private final ArrayDeque<Batch> arrived = new ArrayDeque<>();
     private final Reader frame = new Reader();
 
+    private final class Place {
+        @Nullable
+        P party;
+
+        String token = "";
+        int offset;
+        int length;
+    }
+
+    private final class Chunk {
+        final Writer bytes;
+        final List<Place> places =
+                Stream.generate(Place::new).limit(CHUNK_FRAMES).toList();
+        // The sender's counts of its frames.
+        int added;
+        int posted;
+        int reclaimed;
+        /** The receiver's count. A message in its place would wake the sender for nothing. */
+        volatile int read;
+
+        Chunk(int capacity) {
+            bytes = new Writer(capacity);
+        }
+
+        boolean hasRoomFor(int length) {
+            return added < CHUNK_FRAMES && length <= bytes.array().length - bytes.length();
+        }
+
+        int memoryBytes() {
+            return bytes.array().length + CHUNK_FRAMES * FRAME_OVERHEAD_BYTES;
+        }
+    }
+
+    /** Some of a chunk's frames. */
     private final class Batch implements Runnable {
-        final Writer bytes = new Writer(BATCH_BYTES / 64);
-        final List<P> parties = new ArrayList<>();
-        final List<String> tokens = new ArrayList<>();
-        int[] lengths = new int[16];
-        int taken;
-        int takenBytes;
-        /** The receiver's last word on it. A message in its place would wake the sender for nothing. */
-        volatile boolean isRead;
+        final Chunk chunk;
+        final int end;
+        int next;
+
+        Batch(Chunk chunk) {
+            this.chunk = chunk;
+            next = chunk.posted;
+            end = chunk.added;
+        }
 
         @Override
         public void run() {
@@ -70,49 +106,55 @@ final class FrameQueue<P extends FrameQueue.Party> {
 
     /** For the sender, which must then write just so many bytes to what this returns. */
     Writer add(P party, String token, int length) {
-        if (open != null && open.bytes.length() + length > BATCH_BYTES / 2) post(open);
-        if (open == null) open = spare.isEmpty() ? new Batch() : spare.removeLast();
-        int count = open.parties.size();
-        if (count == open.lengths.length) open.lengths = Arrays.copyOf(open.lengths, 2 * count);
-        open.lengths[count] = length;
-        open.parties.add(party);
-        open.tokens.add(token);
+        if (inUse.isEmpty() || !inUse.getLast().hasRoomFor(length)) {
+            flush();
+            inUse.add(
+                    spare.isEmpty() || length > CHUNK_BYTES
+                            ? new Chunk(Math.max(length, CHUNK_BYTES))
+                            : spare.removeLast());
+            heldBytes += inUse.getLast().memoryBytes();
+        }
+        Chunk chunk = inUse.getLast();
+        Place place = chunk.places.get(chunk.added++);
+        place.party = party;
+        place.token = token;
+        place.offset = chunk.bytes.length();
+        place.length = length;
         party.holds(length);
-        heldBytes += length + FRAME_OVERHEAD_BYTES;
-        return open.bytes;
+        return chunk.bytes;
     }
 
-    /** For the sender. False if frames are kept back because the receiver is behind, so that it must be called again. */
-    boolean flush() {
+    /** For the sender: posts what has been added. */
+    void flush() {
         reclaim();
-        if (open != null && posted.size() < MAX_SMALL_BATCHES) post(open);
-        return open == null;
-    }
-
-    private void post(Batch batch) {
-        open = null;
-        posted.add(batch);
+        Chunk chunk = inUse.peekLast();
+        if (chunk == null || chunk.posted == chunk.added) return;
+        var batch = new Batch(chunk);
+        chunk.posted = chunk.added;
         receiver.post(batch);
     }
 
     /** For the sender: stops counting what has been read. */
     void reclaim() {
-        while (!posted.isEmpty() && posted.getFirst().isRead) {
-            Batch batch = posted.remove();
-            for (int i = 0; i < batch.parties.size(); i++) batch.parties.get(i).holds(-batch.lengths[i]);
-            heldBytes -= batch.bytes.length() + batch.parties.size() * FRAME_OVERHEAD_BYTES;
-            if (spare.size() == MAX_SPARE_BATCHES || batch.bytes.array().length > BATCH_BYTES) continue;
-            batch.bytes.truncate(0);
-            batch.parties.clear();
-            batch.tokens.clear();
-            batch.taken = 0;
-            batch.takenBytes = 0;
-            batch.isRead = false;
-            spare.add(batch);
+        for (Chunk chunk; (chunk = inUse.peek()) != null; ) {
+            for (int read = chunk.read; chunk.reclaimed < read; chunk.reclaimed++) {
+                Place place = chunk.places.get(chunk.reclaimed);
+                Objects.requireNonNull(place.party).holds(-place.length);
+            }
+            boolean isUsual = chunk.bytes.array().length == CHUNK_BYTES;
+            if (chunk.reclaimed < chunk.added || (isUsual && inUse.size() == 1)) return;
+            heldBytes -= inUse.remove().memoryBytes();
+            if (!isUsual || spare.size() == MAX_SPARE_CHUNKS) continue;
+            chunk.bytes.truncate(0);
+            chunk.added = 0;
+            chunk.posted = 0;
+            chunk.reclaimed = 0;
+            chunk.read = 0;
+            spare.add(chunk);
         }
     }
 
-    /** For the sender. */
+    /** For the sender: the memory of the chunks that are in use. */
     int heldBytes() {
         return heldBytes;
     }
@@ -125,15 +167,13 @@ final class FrameQueue<P extends FrameQueue.Party> {
     /** For the receiver, if it {@link #hasArrivals}: lends the taker the next frame, and returns its length. */
     int take(Taker<P> taker) {
         Batch batch = arrived.getFirst();
-        int place = batch.taken++;
-        int length = batch.lengths[place];
-        frame.wrap(batch.bytes.array(), batch.takenBytes, length);
-        batch.takenBytes += length;
-        taker.take(batch.parties.get(place), batch.tokens.get(place), frame);
-        if (batch.taken == batch.parties.size()) {
-            check(batch.takenBytes == batch.bytes.length(), "each frame is as long as its sender said");
-            arrived.remove().isRead = true;
-        }
+        Place place = batch.chunk.places.get(batch.next++);
+        int length = place.length;
+        taker.take(
+                Objects.requireNonNull(place.party),
+                place.token,
+                frame.wrap(batch.chunk.bytes.array(), place.offset, length));
+        if (batch.next == batch.end) arrived.remove().chunk.read = batch.end;
         return length;
     }
 }

@@ -7,7 +7,7 @@
  *   <li>The other loop takes frames from nodes at once, and those from programs for as long as its turn allows (A4).
  *   <li>What it sends on a {@code SharedLink} goes back in a batch too. The main loop puts each frame on the real link, where the
  *       frames of all the loops share packets and routes.
- *   <li>A batch that has been read is used again. Until then it counts against a bound, past which frames are dropped, as on any link.
+ *   <li>Until a batch has been read, it counts against a bound, past which frames are dropped, as on any link.
  * </ol>
  */
 package io.driftwood.node.loops;

@@ -49,7 +49,7 @@ class FrameExchangeTest {
 
     @Test
     void aTurnsFramesTakeOneMessageEachWayAndKeepTheirOrder() {
-        for (int round = 0; round < 3; round++) {
+        for (int round = 0; round < 5; round++) {
             program.sent.clear();
             for (int number = 0; number < 100; number++) pass(MessageType.READ, program, number, 40);
             exchange.main.flush();
@@ -68,7 +68,7 @@ class FrameExchangeTest {
         Peer modest = new Peer(Link.Role.PROGRAM);
         pass(MessageType.WRITE, modest, 1, 100 << 10);
         pass(MessageType.REPLICATION, node, 2, 4 << 20);
-        for (int turn = 0; turn < 2; turn++) runBoth();
+        runBoth();
 
         assertTrue(program.sent.size() > 50 && program.sent.size() < 120, program.sent.size() + " were kept");
         assertEquals(List.of(1), modest.sent);
