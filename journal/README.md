@@ -47,6 +47,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Reading a plan](reading-a-plan.md) | One operation carries the path; immutable stretches go unconfirmed, and on a slow network the nodes pass them on | An idle replan in 4.0 to 4.9 round trips, against 4.9 to 6.2, on a crowded machine |
 | [The shared log](shared-log.md) | One log for a node, in files that are reused and never deleted under load | p99 of 2 ms, against 91 to 119 |
 | [Writing the log once](writing-once.md) | Record the end after the sync, beside the next batch, and copy only where that is free | half the log's bytes, and few power cuts leave an end in doubt |
+| [The loop submits its own writes](async-writes.md) | Linux's asynchronous I/O, with threads for what could block | 5.4 cores at 100,000 replans a second, against 6.5 |
+| [Packing an entry once](packing-once.md) | The leader's packed bytes are what members send and store | a third fewer bytes in appends; the arithmetic costs a little more |
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |

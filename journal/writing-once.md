@@ -40,4 +40,4 @@ if it is no more than 8 MB/s would write in that time. A disk that is slow becau
 
 What is given up: a large last batch that the log loses is noticed, and no longer put back. The node counts as a lost disk, as it did for the loss of two batches.
 
-`LostEndTest` and `StorageCrashTest` have the new cases, and catch the planted bugs `end-recorded-before-sync`, `durable-before-recorded` and `one-record-for-two-batches`.
+[The measurements](async-writes.md#what-each-change-gains) are beside those of the next change. `LostEndTest` and `StorageCrashTest` have the new cases, and catch the planted bugs `end-recorded-before-sync`, `durable-before-recorded` and `one-record-for-two-batches`.

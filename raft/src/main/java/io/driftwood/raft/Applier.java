@@ -7,8 +7,8 @@ import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.LogCursor;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointReader;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.StoredCheckpoint;
-import io.driftwood.wire.Reader;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ final class Applier {
     private final RaftLog log;
     private final Supplier<StateMachine> machines;
     private final Checkpointer checkpointer;
-    private final Predicate<Reader> applyHere = this::applyEntry;
+    private final Predicate<Packed> applyHere = this::applyEntry;
     private LogCursor cursor;
     private @Nullable StateMachine machine;
     private @Nullable CheckpointReader loading;
@@ -141,11 +141,11 @@ final class Applier {
     }
 
     private boolean load(StateMachine target, CheckpointReader reader) {
-        Reader chunk = reader.poll();
+        Packed chunk = reader.pollPacked();
         if (chunk != null && async != null) {
             // Faulting in a large state's memory takes seconds, and the loop may be serving other groups.
             async.add(chunk);
-            while (async.bytes() < SLICE_BYTES && (chunk = reader.poll()) != null) async.add(chunk);
+            while (async.bytes() < SLICE_BYTES && (chunk = reader.pollPacked()) != null) async.add(chunk);
             AsyncApplier.Taker restore = (piece, _) -> {
                 target.restore(piece);
                 return true;
@@ -154,7 +154,7 @@ final class Applier {
             return false;
         }
         if (chunk != null) {
-            target.restore(chunk);
+            target.restore(context.packer().unpack(chunk));
             return true;
         }
         String damage = reader.damage();
@@ -178,8 +178,9 @@ final class Applier {
         return appliedIndex < log.commitIndex() && !awaitsDisk;
     }
 
-    private boolean applyEntry(Reader entry) {
-        isMidEntry = !Objects.requireNonNull(machine).applyUntil(entry, deadlineNs);
+    private boolean applyEntry(Packed entry) {
+        isMidEntry =
+                !Objects.requireNonNull(machine).applyUntil(context.packer().unpack(entry), deadlineNs);
         return !isMidEntry;
     }
 
@@ -202,7 +203,7 @@ final class Applier {
     }
 
     /** Hands over the next committed entries, and returns the index of the last that was taken whole. */
-    private long takeSlice(int maxEntries, Predicate<Reader> taker) {
+    private long takeSlice(int maxEntries, Predicate<Packed> taker) {
         check(
                 appliedIndex >= log.baseIndex() && appliedIndex <= log.commitIndex(),
                 "R1: entries are applied once committed, and kept until then");
@@ -212,7 +213,7 @@ final class Applier {
             if (index > appliedIndex && checkpointer.wantsCutAt(index)) break;
             if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
             if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;
-            Reader entry = cursor.get(index + 1, log.commitIndex());
+            Packed entry = cursor.get(index + 1, log.commitIndex());
             awaitsDisk = entry == null;
             if (entry == null) break;
             context.cache().lend(log.cachePosition(index + 1));

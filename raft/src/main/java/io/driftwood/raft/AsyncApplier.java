@@ -3,6 +3,8 @@ package io.driftwood.raft;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.storage.Packed;
+import io.driftwood.storage.Packer;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.function.BooleanSupplier;
@@ -35,7 +37,8 @@ final class AsyncApplier {
     private final StateMachine machine;
     private final BooleanSupplier mustWait;
     private final Reader all = new Reader();
-    private final Reader entry = new Reader();
+    private final Packed entry = new Packed();
+    private final Packer packer = new Packer();
     private final Runnable giveSlice = this::giveSlice;
     private final Runnable sliceEnded = this::sliceEnded;
     private Taker taker = (_, _) -> true;
@@ -67,8 +70,8 @@ final class AsyncApplier {
         offloadSlice();
     }
 
-    void add(Reader bytes) {
-        entries.i32(bytes.remaining()).raw(bytes.array(), bytes.position(), bytes.remaining());
+    void add(Packed piece) {
+        piece.write(entries);
     }
 
     int bytes() {
@@ -106,7 +109,7 @@ final class AsyncApplier {
     private void giveSlice() {
         long deadlineNs = loop.nanoTime() + SLICE_NS;
         all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
-        while (all.hasMore() && taker.take(entry.slice(all, all.i32()), deadlineNs)) takenBytes = all.position();
+        while (all.hasMore() && taker.take(packer.unpack(entry.read(all)), deadlineNs)) takenBytes = all.position();
         isSliceOver = true;
     }
 

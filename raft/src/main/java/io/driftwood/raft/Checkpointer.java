@@ -5,8 +5,8 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.EntryCallback;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.StoredCheckpoint;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -228,11 +228,11 @@ final class Checkpointer {
         private final long from = log.baseIndex();
         private final long to = log.lastIndex();
         private final int lastTerm = log.lastTerm();
-        private final List<byte[]> contents = new ArrayList<>();
+        private final List<Packed> contents = new ArrayList<>();
 
         @Override
-        public void read(Reader entry) {
-            contents.add(entry.rest());
+        public void read(Packed entry) {
+            contents.add(new Packed().wrap(entry.copyOfStored(), 0, entry.storedBytes(), entry.unpackedBytes()));
             if (repeating != this || contents.size() < to - from) return;
             repeating = null;
             if (log.checkpointIndex() == from && log.lastIndex() == to && log.lastTerm() == lastTerm)

@@ -18,6 +18,7 @@ import io.driftwood.raft.message.ReadIndexAckMessage;
 import io.driftwood.raft.message.TimeoutNowMessage;
 import io.driftwood.raft.microraft.Consensus;
 import io.driftwood.raft.pacing.SendSpacing;
+import io.driftwood.storage.Packed;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -170,7 +171,11 @@ final class Leader implements Role {
         spacing.sent(context.nowNs(), readIndex.spacingNs());
         check(log.term() == term, "a leader appends only in its own term");
         if (kind == EntryTag.COMMAND) hold.wrote();
-        consensus.propose(EntryTag.of(kind, log.lastIndex() + 1 - log.commitIndex()), bytes, length);
+        // It is packed only here. Every member stores and sends these very bytes, and unpacks them to apply them.
+        Packed entry = kind == EntryTag.COMMAND
+                ? context.packer().pack(bytes, 0, length)
+                : new Packed().plain(bytes, 0, length);
+        consensus.propose(EntryTag.of(kind, log.lastIndex() + 1 - log.commitIndex()), entry);
     }
 
     /** See {@link Replication#cut}. */

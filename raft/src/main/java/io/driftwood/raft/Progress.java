@@ -13,7 +13,7 @@ import io.driftwood.raft.message.MemberSender;
 import io.driftwood.raft.message.NoRoomMessage;
 import io.driftwood.raft.message.ReadIndexMessage;
 import io.driftwood.raft.snapshot.SnapshotSender;
-import io.driftwood.wire.Reader;
+import io.driftwood.storage.Packed;
 import io.driftwood.wire.Writer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -272,7 +272,7 @@ final class Progress {
         long from = sentIndex();
         for (; nextIndex <= log.lastIndex(); nextIndex++) {
             if (sentIndex() - from == AppendMessage.MAX_ENTRIES || log.bytes(from, sentIndex()) >= maxBytes) return;
-            Reader entry = cursor.get(nextIndex, log.lastIndex());
+            Packed entry = cursor.get(nextIndex, log.lastIndex());
             if (entry == null) return;
             AppendMessage.writeEntry(out, log.termAt(nextIndex), log.tagAt(nextIndex), entry);
         }

@@ -8,6 +8,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
+import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Writer;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,7 @@ record RaftContext(
         Throttle catchUp,
         CheckpointPace checkpoints,
         Writer chunk,
+        Packer packer,
         BooleanSupplier marksFoundings,
         IntPredicate awaitsWitness) {
     int node() {

@@ -110,26 +110,27 @@ final class RaftPeer implements Consensus.Output {
             timer.heard(header.from());
             sampleCommitIndex(append.commitIndex());
         }
-        int bytes = in.hasMore() ? admittedBytes(in) : 0;
-        leftEntriesOut = in.hasMore() && bytes == 0;
+        boolean hasEntries = in.hasMore();
+        leftEntriesOut = hasEntries && !admit(in);
+        if (!hasEntries || leftEntriesOut) admitted.slice(in, 0);
         // With a disk that is behind or failing, or full for a moment, it falls silent. A later heartbeat finds the
         // gap.
         if (leftEntriesOut && !context.storage().isOutOfRoom()) return;
         // S9. With no room it must still learn what is committed, so as to checkpoint that; and the leader, what it
         // needs.
-        consensus.append(header, append, admitted.slice(in, bytes));
+        consensus.append(header, append, admitted);
         if (leftEntriesOut)
             sender.send(
                     header.from(),
                     new NoRoomMessage(log.commitIndex(), member.applier().checkpointBytes()));
     }
 
-    /** How much of an append's entries the disk has room for. Any prefix of them is an append too. */
-    private int admittedBytes(Reader entries) {
+    /** Takes those of an append's entries that the disk has room for, and says whether there are any. Any prefix of them is an append too. */
+    private boolean admit(Reader entries) {
         Storage storage = context.storage();
-        if (!storage.hasRoom()) return 0;
-        int bytes = AppendMessage.prefixBytes(entries, storage.entryRoomBytes());
-        return storage.admitsEntry(bytes) ? bytes : 0;
+        if (!storage.hasRoom()) return false;
+        long bytes = AppendMessage.takePrefix(entries, storage.entryRoomBytes(), admitted);
+        return storage.admitsEntry(Math.clamp(bytes, 0, Integer.MAX_VALUE));
     }
 
     private void sampleCommitIndex(long commitIndex) {

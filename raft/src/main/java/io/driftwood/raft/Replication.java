@@ -18,6 +18,7 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -90,6 +91,7 @@ public final class Replication {
                 new Throttle(clock, settings.copyBytesPerSecond()),
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer(),
+                new Packer(),
                 () -> marksFoundings,
                 group -> awaitsWitness.test(group));
         newMachine = machines;

@@ -15,6 +15,7 @@ public final class CheckpointReader implements AutoCloseable {
     private final CheckpointStore store;
     private final StoredCheckpoint checkpoint;
     private final ChunkDecoder decoder;
+    private final Packer packer = new Packer();
     private final ArrayDeque<Page> ahead = new ArrayDeque<>();
     private @Nullable ByteBuffer decoding;
     private long nextOffset;
@@ -30,9 +31,15 @@ public final class CheckpointReader implements AutoCloseable {
 
     /** The next chunk, lent until the next call; or null if it is not here yet, or after the last, or on damage. */
     public @Nullable Reader poll() {
+        Packed chunk = pollPacked();
+        return chunk == null ? null : packer.unpack(chunk);
+    }
+
+    /** The same, as it is stored. */
+    public @Nullable Packed pollPacked() {
         while (!closed && !isDone() && damage() == null) {
             if (decoding != null) {
-                Reader chunk = decoder.next();
+                Packed chunk = decoder.next();
                 if (chunk != null) return chunk;
                 store.giveBack(decoding);
                 decoding = null;

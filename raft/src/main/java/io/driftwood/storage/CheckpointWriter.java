@@ -2,7 +2,6 @@ package io.driftwood.storage;
 
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Invariants;
-import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,15 +70,20 @@ public final class CheckpointWriter {
 
     /** Copies the next chunk, and returns how many bytes of the file that took. */
     public int write(byte[] chunk, int offset, int length) {
+        return write(store.packer.pack(chunk, offset, length));
+    }
+
+    /** The same, for a chunk that another member has packed. */
+    public int write(Packed stored) {
+        int length = stored.unpackedBytes();
         Invariants.check(
                 state == State.OPEN && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
         if (failure != null) return 0;
-        Reader stored = store.packer.pack(chunk, offset, length);
-        int bytes = stored.remaining();
+        int bytes = stored.storedBytes();
         Bytes.putI32(header, 0, bytes < length ? -bytes : bytes);
-        Bytes.putI32(header, 4, format.checksum(stored.array(), stored.position(), bytes, salt + chunks++));
+        Bytes.putI32(header, 4, format.checksum(stored.array(), stored.offset(), bytes, salt + chunks++));
         put(header, 0, header.length);
-        put(stored.array(), stored.position(), bytes);
+        put(stored.array(), stored.offset(), bytes);
         savedBytes += length - bytes;
         return header.length + bytes;
     }

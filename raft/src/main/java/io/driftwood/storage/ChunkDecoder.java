@@ -3,7 +3,6 @@ package io.driftwood.storage;
 import static io.driftwood.storage.CheckpointFile.CHUNK_HEADER_BYTES;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkDecoder {
     private final CheckpointFile file;
     private final FileFormat format = new FileFormat();
-    private final Reader reader = new Reader();
-    private final Packer packer = new Packer();
+    private final Packed view = new Packed();
     private final byte[] header = new byte[CHUNK_HEADER_BYTES];
     private byte[] chunk = {};
     private ByteBuffer page = ByteBuffer.allocate(0);
@@ -37,10 +35,10 @@ final class ChunkDecoder {
 
     /** The next chunk, lent until the next call; or null if it needs another page, is done or has failed. */
     @Nullable
-    Reader next() {
+    Packed next() {
         if (!checkNext()) return null;
         int length = Bytes.i32(header, 0);
-        return length < 0 ? packer.unpack(chunk, -length) : reader.wrap(chunk, 0, length);
+        return length < 0 ? view.wrap(chunk, 0, -length, Bytes.i32(chunk, 0)).check() : view.plain(chunk, 0, length);
     }
 
     /** The same, but only says whether there was one. */

@@ -1,11 +1,9 @@
 package io.driftwood.storage;
 
-import io.driftwood.wire.Reader;
-
 /** Gets an entry that was read back. Callbacks come in the order of the calls, and never within them. */
 public interface EntryCallback {
     /** The bytes are lent until this returns. */
-    void read(Reader entry);
+    void read(Packed entry);
 
     /** The bytes were read, and fail their checksum. A read that itself fails is tried again, and is not told of (S6). */
     void damaged(String why);

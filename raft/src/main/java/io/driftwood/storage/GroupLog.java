@@ -89,18 +89,18 @@ public final class GroupLog {
      * @param kind 0 to 255, the caller's own
      * @return its handle, which is above 0, and below {@link Storage#durable} once the entry is durable
      */
-    public long append(long index, long term, int kind, byte[] bytes, int offset, int length) {
+    public long append(long index, long term, int kind, Packed entry) {
         truncateFrom(index);
         Invariants.check(index == lastIndex + 1, "entries are appended in order");
-        long handle = prepare().add(LogFormat.ENTRY, kind, id, index, term, bytes, offset, length);
-        storage.budget().appended(length);
+        long handle = prepare().add(LogFormat.ENTRY, kind, id, index, term, entry);
+        storage.budget().appended(entry.unpackedBytes());
         lastIndex = index;
         note(index, handle);
         return handle;
     }
 
     /** An entry, as it was appended. */
-    public record Copy(long term, int kind, byte[] bytes) {}
+    public record Copy(long term, int kind, Packed bytes) {}
 
     /**
      * Writes all the entries after the checkpoint again, releases those before, and returns the new handles. So a group
@@ -115,8 +115,7 @@ public final class GroupLog {
         spans.clear();
         for (int i = 0; i < handles.length; i++) {
             Copy entry = entries.get(i);
-            handles[i] = log.add(
-                    LogFormat.REPEAT, entry.kind, id, first + i, entry.term, entry.bytes, 0, entry.bytes.length);
+            handles[i] = log.add(LogFormat.REPEAT, entry.kind, id, first + i, entry.term, entry.bytes);
             note(first + i, handles[i]);
         }
         storage.trim();
@@ -129,7 +128,7 @@ public final class GroupLog {
         spans.getLast().lastIndex = index;
     }
 
-    /** Reads back an entry of a known length, durable or not. The caller bounds how many reads it has waiting. */
+    /** Reads back an entry of a known unpacked length, durable or not. The caller bounds how many reads it has waiting. */
     public void read(long handle, int length, EntryCallback callback) {
         storage.reader().read(id, handle, length, callback);
     }
@@ -202,7 +201,7 @@ public final class GroupLog {
     /** Removes all that is stored for the group. {@link Storage#group} then starts it afresh, as another object. */
     public void drop() {
         if (dropped) return;
-        prepare().add(LogFormat.DROP, 0, id, 0, 0, NOTHING, 0, 0);
+        prepare().add(LogFormat.DROP, id, NOTHING);
         dropped = true;
         if (checkpoint != null) giveUp(checkpoint);
         checkpoint = null;
@@ -219,7 +218,7 @@ public final class GroupLog {
 
     void summarise() {
         byte[] bytes = new GroupMetadata(state, lastIndex, checkpoint == null ? null : checkpoint.file()).encode();
-        storage.log().add(LogFormat.SUMMARY, 0, id, 0, 0, bytes, 0, bytes.length);
+        storage.log().add(LogFormat.SUMMARY, id, bytes);
     }
 
     private long checkpointIndex() {

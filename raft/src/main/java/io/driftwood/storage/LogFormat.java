@@ -75,7 +75,7 @@ final class LogFormat {
         buffer.putShort(at + 10, (short) 1);
     }
 
-    static boolean isPacked(ByteBuffer buffer, int at) {
+    private static boolean isPacked(ByteBuffer buffer, int at) {
         return buffer.getShort(at + 10) != 0;
     }
 
@@ -100,6 +100,10 @@ final class LogFormat {
         return buffer.getInt(at + 4);
     }
 
+    static int unpackedBytes(ByteBuffer buffer, int at) {
+        return isPacked(buffer, at) ? buffer.getInt(at + RECORD_HEADER_BYTES) : payloadBytes(buffer, at);
+    }
+
     static int type(ByteBuffer buffer, int at) {
         return buffer.get(at + 8);
     }
@@ -110,7 +114,7 @@ final class LogFormat {
 
     static RecoveredEntry entry(ByteBuffer buffer, int at, long handle) {
         int kind = buffer.get(at + 9) & 0xFF;
-        int length = isPacked(buffer, at) ? buffer.getInt(at + RECORD_HEADER_BYTES) : payloadBytes(buffer, at);
-        return new RecoveredEntry(buffer.getLong(at + 16), buffer.getLong(at + 24), kind, handle, length);
+        return new RecoveredEntry(
+                buffer.getLong(at + 16), buffer.getLong(at + 24), kind, handle, unpackedBytes(buffer, at));
     }
 }

@@ -4,7 +4,6 @@ import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
-import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -36,8 +35,7 @@ final class LogReader {
     private final BiConsumer<Segment, String> onDamage;
     private final LogFormat format = new LogFormat();
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
-    private final Reader reader = new Reader();
-    private final Packer packer = new Packer();
+    private final Packed entry = new Packed();
     private byte[] payload = {};
     private ByteBuffer window;
     private long windowStart;
@@ -186,10 +184,9 @@ final class LogReader {
         int length = LogFormat.payloadBytes(buffer, at);
         if (payload.length < length) payload = new byte[Math.max(length, 2 * payload.length)];
         buffer.get(at + RECORD_HEADER_BYTES, payload, 0, length);
-        Reader entry =
-                LogFormat.isPacked(buffer, at) ? packer.unpack(payload, length) : reader.wrap(payload, 0, length);
+        entry.wrap(payload, 0, length, LogFormat.unpackedBytes(buffer, at));
         Request request = requests.removeFirst();
-        Invariants.check(entry.remaining() == request.length, "an entry is as long as when it was written");
+        Invariants.check(entry.unpackedBytes() == request.length, "an entry is as long as when it was written");
         request.callback.read(entry);
     }
 }

@@ -3,14 +3,18 @@ package io.driftwood.storage;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import java.util.stream.LongStream;
 
 /**
  * Leaves out the zeros of what goes to the disk, as Cap'n Proto's packing does. Objects and requests are made of wide
  * numbers that are mostly small, so about half of their bytes are zeros (journal/disk-bytes.md).
  *
- * <pre>packed: length i32 | for each whole word of 8 bytes: a bit for each that is not zero, u8, then those | the rest</pre>
+ * <pre>packed: length i32 | masks | the bytes that they name | the rest, after the last whole word</pre>
+ *
+ * Each word of 8 bytes has a mask, a u8 with a bit for each byte that is not zero. Unlike Cap'n Proto's, the masks all come first. So where a word's bytes
+ * are does not depend on a load of the word before, and the processor unpacks several at once (journal/packing-once.md).
  */
-final class Packer {
+public final class Packer {
     /** Anything longer is left as it is, which bounds the buffer and the time. */
     private static final int MAX_BYTES = 192 << 10;
 
@@ -18,43 +22,70 @@ final class Packer {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long LOW_SEVEN_BITS = 0x7F * LOW_BITS;
 
-    private final Reader view = new Reader();
-    private byte[] buffer = {};
+    /** For each mask, a word with ones in the bytes that it names. */
+    private static final long[] NAMED_BYTES = LongStream.range(0, 256)
+            .map(mask -> Long.expand(mask, LOW_BITS) * 0xFF)
+            .toArray();
 
-    /** The packed bytes, lent until the next call; or the same bytes, if those would be no fewer. */
-    Reader pack(byte[] bytes, int offset, int length) {
-        if (length > MAX_BYTES) return view.wrap(bytes, offset, length);
-        byte[] out = bufferFor(LENGTH_BYTES + length + length / 8 + Long.BYTES);
+    // A state machine may propose an entry while it is reading another, so each way has its own buffer.
+    private final Packed packed = new Packed();
+    private final Reader unpacked = new Reader();
+    private byte[] packBuffer = {};
+    private byte[] unpackBuffer = {};
+
+    /** The result is lent until the next call of this method. */
+    public Packed pack(byte[] bytes, int offset, int length) {
+        if (length > MAX_BYTES) return packed.plain(bytes, offset, length);
+        int words = length / Long.BYTES;
+        packBuffer = atLeast(packBuffer, LENGTH_BYTES + words + length);
+        byte[] out = packBuffer;
         Bytes.putI32(out, 0, length);
-        int end = LENGTH_BYTES;
-        int wordsEnd = offset + (length & -Long.BYTES);
-        for (int at = offset; at < wordsEnd; at += Long.BYTES) {
-            long word = Bytes.i64(bytes, at);
-            long present = (((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS | word) >>> 7) & LOW_BITS;
-            out[end] = (byte) Long.compress(present, LOW_BITS);
-            Bytes.putI64(out, end + 1, Long.compress(word, present * 0xFF));
-            end += 1 + Long.bitCount(present);
+        int end = LENGTH_BYTES + words;
+        for (int i = 0; i < words; i++) {
+            long word = Bytes.i64(bytes, offset + i * Long.BYTES);
+            int mask = (int) Long.compress((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS | word, ~LOW_SEVEN_BITS) & 0xFF;
+            out[LENGTH_BYTES + i] = (byte) mask;
+            Bytes.putI64(out, end, Long.compress(word, NAMED_BYTES[mask]));
+            end += Integer.bitCount(mask);
         }
-        System.arraycopy(bytes, wordsEnd, out, end, length % Long.BYTES);
+        System.arraycopy(bytes, offset + words * Long.BYTES, out, end, length % Long.BYTES);
         end += length % Long.BYTES;
-        return end < length ? view.wrap(out, 0, end) : view.wrap(bytes, offset, length);
+        return end < length ? packed.wrap(out, 0, end, length) : packed.plain(bytes, offset, length);
     }
 
-    /** What was packed into the start of an array, lent until the next call. */
-    Reader unpack(byte[] packed, int packedLength) {
-        int length = packedLength < LENGTH_BYTES ? -1 : Bytes.i32(packed, 0);
-        if (length < 0 || length > MAX_BYTES) throw new MalformedException("packed bytes have no length");
-        byte[] out = bufferFor(length);
-        int from = LENGTH_BYTES;
-        int at = 0;
-        for (; at + Long.BYTES <= length && from < packedLength; at += Long.BYTES) {
-            long present = Long.expand(packed[from], LOW_BITS);
-            Bytes.putI64(out, at, Long.expand(wordAt(packed, from + 1), present * 0xFF));
-            from += 1 + Long.bitCount(present);
+    /** The result is lent until the next call of this method, and no longer than its source is. */
+    public Reader unpack(Packed source) {
+        byte[] bytes = source.array();
+        int length = source.unpackedBytes();
+        if (source.isPlain()) return unpacked.wrap(bytes, source.offset(), length);
+        check(source);
+        unpackBuffer = atLeast(unpackBuffer, length);
+        byte[] out = unpackBuffer;
+        int words = length / Long.BYTES;
+        int masks = source.offset() + LENGTH_BYTES;
+        int from = masks + words;
+        for (int i = 0; i < words; i++) {
+            int mask = bytes[masks + i] & 0xFF;
+            Bytes.putI64(out, i * Long.BYTES, Long.expand(wordAt(bytes, from), NAMED_BYTES[mask]));
+            from += Integer.bitCount(mask);
         }
-        if (packedLength - from != length - at) throw new MalformedException("packed bytes are not of their length");
-        System.arraycopy(packed, from, out, at, length - at);
-        return view.wrap(out, 0, length);
+        System.arraycopy(bytes, from, out, words * Long.BYTES, length % Long.BYTES);
+        return unpacked.wrap(out, 0, length);
+    }
+
+    /** It reads only the masks, eight at a time. */
+    static void check(Packed source) {
+        byte[] bytes = source.array();
+        int length = source.unpackedBytes();
+        int words = length / Long.BYTES;
+        int expectedBytes = LENGTH_BYTES + words + length % Long.BYTES;
+        if (length > MAX_BYTES || source.storedBytes() < expectedBytes || Bytes.i32(bytes, source.offset()) != length)
+            throw new MalformedException("packed bytes have no length");
+        int at = source.offset() + LENGTH_BYTES;
+        int masksEnd = at + words;
+        for (; at + Long.BYTES <= masksEnd; at += Long.BYTES) expectedBytes += Long.bitCount(Bytes.i64(bytes, at));
+        for (; at < masksEnd; at++) expectedBytes += Integer.bitCount(bytes[at] & 0xFF);
+        if (source.storedBytes() != expectedBytes) throw new MalformedException("packed bytes are not of their length");
     }
 
     /** With zeros for what lies past the array's end. */
@@ -65,8 +96,7 @@ final class Packer {
         return word;
     }
 
-    private byte[] bufferFor(int bytes) {
-        if (buffer.length < bytes) buffer = new byte[bytes + bytes / 8];
-        return buffer;
+    private static byte[] atLeast(byte[] buffer, int bytes) {
+        return buffer.length < bytes ? new byte[bytes + bytes / 8] : buffer;
     }
 }

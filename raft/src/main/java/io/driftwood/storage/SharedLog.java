@@ -4,7 +4,6 @@ import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
-import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,8 +46,6 @@ final class SharedLog {
     private final EndRecord end;
     private final Linger linger;
     private final LogFormat format = new LogFormat();
-    private final Packer packer = new Packer();
-    private final Reader plain = new Reader();
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
 
     /** The batches that are not durable yet, oldest first. At most the first two have been synced. */
@@ -158,22 +155,26 @@ final class SharedLog {
     }
 
     /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic, except that a batch may end before an {@code ENTRY}. */
-    long add(int type, int kind, int group, long index, long term, byte[] payload, int offset, int length) {
+    long add(int type, int kind, int group, long index, long term, Packed payload) {
+        int length = payload.unpackedBytes();
+        int storedBytes = payload.storedBytes();
         Invariants.check(length <= LogFormat.MAX_PAYLOAD_BYTES, "a record fits the log");
-        Reader stored =
-                type == LogFormat.ENTRY ? packer.pack(payload, offset, length) : plain.wrap(payload, offset, length);
-        int storedBytes = stored.remaining();
         if (type == LogFormat.ENTRY && open != null && wouldSpill(open, RECORD_HEADER_BYTES + storedBytes)) seal(open);
         WriteBuffer batch = open != null ? open : openBatch(head);
         int at = batch.reserve(RECORD_HEADER_BYTES + storedBytes);
         LogFormat.putRecordHeader(batch.buffer, at, type, kind, group, index, term);
         if (storedBytes < length) LogFormat.markPacked(batch.buffer, at);
-        batch.buffer.put(at + RECORD_HEADER_BYTES, stored.array(), stored.position(), storedBytes);
+        batch.buffer.put(at + RECORD_HEADER_BYTES, payload.array(), payload.offset(), storedBytes);
         format.sealRecord(batch.buffer, at, storedBytes, LogFormat.salt(head, batch.offset + at));
         batch.unpackedBytes += RECORD_HEADER_BYTES + length;
         pendingBytes += RECORD_HEADER_BYTES + length;
         position = batch.end();
         return head.position(batch.offset + at);
+    }
+
+    /** Adds a record that is no entry. */
+    void add(int type, int group, byte[] payload) {
+        add(type, 0, group, 0, 0, new Packed().plain(payload, 0, payload.length));
     }
 
     /** Whether a batch that has lingered to fill a block would now begin another. It is better written as it is. */

@@ -444,12 +444,12 @@ public final class Storage {
 
     private void noteDoubt() {
         byte[] bytes = doubtedEnd.encode();
-        log.add(LogFormat.DOUBT, 0, 0, 0, 0, bytes, 0, bytes.length);
+        log.add(LogFormat.DOUBT, 0, bytes);
     }
 
     private void noteQuarantine() {
         byte[] bytes = quarantine.encode();
-        log.add(LogFormat.QUARANTINE, 0, 0, 0, 0, bytes, 0, bytes.length);
+        log.add(LogFormat.QUARANTINE, 0, bytes);
     }
 
     void trim() {

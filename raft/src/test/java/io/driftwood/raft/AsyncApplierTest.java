@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.storage.Packed;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ class AsyncApplierTest implements Loop {
 
     private AsyncApplier start(String name, int slices) {
         AsyncApplier applier = new AsyncApplier(this, new Machine(), () -> mustWait);
-        applier.add(Reader.of(new byte[] {7}));
+        applier.add(new Packed().plain(new byte[] {7}, 0, 1));
         AsyncApplier.Taker taker = (entry, _) -> {
             assertEquals(7, entry.u8());
             events.add(name);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.storage.Packer;
 import io.driftwood.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,7 @@ class ReplicationTest {
         for (int i = 0; i < 100; i++) {
             node.deliver(_ -> {
                 GroupLog other = node.storage().group(7);
-                other.append(1, 1, 0, solid, 0, solid.length);
+                other.append(1, 1, 0, new Packer().pack(solid, 0, solid.length));
                 other.drop();
             });
             cluster.run(100);

@@ -19,7 +19,7 @@ class LingerTest {
         byte[] bytes = new byte[length];
         Arrays.fill(bytes, (byte) 1);
         GroupLog log = storage.group(1);
-        log.append(log.lastIndex() + 1, 1, 0, bytes, 0, length);
+        log.append(log.lastIndex() + 1, 1, 0, new Packer().pack(bytes, 0, length));
         long startNs = loop.nanoTime();
         storage.whenDurable(storage.position(), () -> {
             longestNs = Math.max(longestNs, loop.nanoTime() - startNs);

@@ -2,7 +2,6 @@ package io.driftwood.storage;
 
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
-import io.driftwood.wire.Reader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,7 @@ class LogReaderTest {
         }
 
         @Override
-        public void read(Reader entry) {
+        public void read(Packed entry) {
             next();
         }
 

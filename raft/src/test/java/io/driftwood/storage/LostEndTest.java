@@ -83,7 +83,7 @@ class LostEndTest {
         byte[] entry = new byte[bytes];
         Arrays.fill(entry, (byte) 1);
         long durable = rig.storage.durable();
-        rig.storage.group(1).append(2, 1, 0, entry, 0, bytes);
+        rig.storage.group(1).append(2, 1, 0, new Packer().pack(entry, 0, bytes));
         while (rig.storage.durable() == durable) rig.loop.run(10_000, rig.storage::flush);
         Storage found = rig.restart(disk -> disk.files().put("log-1", log)).storage;
         assertTrue(found.hasLostItsEnd() || found.group(1).lastIndex() == 2);
@@ -98,7 +98,8 @@ class LostEndTest {
         for (int step = 0; step < 300; step++) {
             // The record is first quicker than a batch, then as quick, and then slower.
             rig.disk.endLatencyNs = 50_000L << (2 * (step / 100));
-            if (step % 3 == 0) handles.add(log.append(log.lastIndex() + 1, 1, 0, LARGE, 0, LARGE.length));
+            if (step % 3 == 0)
+                handles.add(log.append(log.lastIndex() + 1, 1, 0, new Packer().pack(LARGE, 0, LARGE.length)));
             rig.loop.run(70_000, rig.storage::flush);
             assertFalse(rig.restart(_ -> {}).storage.hasLostItsEnd());
             Long last = handles.lower(rig.storage.durable());
@@ -126,7 +127,7 @@ class LostEndTest {
     @Test
     void aLargeBatchIsWrittenOnce() {
         rig.append(1, 1);
-        rig.storage.group(1).append(2, 1, 0, LARGE, 0, LARGE.length);
+        rig.storage.group(1).append(2, 1, 0, new Packer().pack(LARGE, 0, LARGE.length));
         rig.settle();
         for (String file : EndRecord.FILES) assertTrue(rig.disk.size(file) < LARGE.length, file);
     }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -28,8 +30,8 @@ class PackerTest {
     void theFormatIsAsDocumented() {
         byte[] bytes = HexFormat.of().parseHex("0100008000000000" + "0000000000000000" + "00000000000000ff" + "0007");
         assertEquals(
-                "1a000000" + "090180" + "00" + "80ff" + "0007",
-                HexFormat.of().formatHex(packer.pack(bytes, 0, bytes.length).rest()));
+                "1a000000" + "090080" + "0180" + "ff" + "0007",
+                HexFormat.of().formatHex(packer.pack(bytes, 0, bytes.length).copyOfStored()));
     }
 
     @Test
@@ -37,11 +39,13 @@ class PackerTest {
         for (int round = 0; round < 20_000; round++) {
             byte[] bytes = sparse(random.nextInt(round % 1000 == 0 ? 400_000 : 100));
             int offset = random.nextInt(bytes.length / 4 + 1);
-            byte[] stored = packer.pack(bytes, offset, bytes.length - offset).rest();
-            assertTrue(stored.length <= bytes.length - offset);
-            if (stored.length < bytes.length - offset)
-                stored = packer.unpack(stored, stored.length).rest();
-            assertArrayEquals(Arrays.copyOfRange(bytes, offset, bytes.length), stored);
+            Packed stored = packer.pack(bytes, offset, bytes.length - offset);
+            assertTrue(stored.storedBytes() <= bytes.length - offset);
+            Writer frame = new Writer();
+            stored.write(frame);
+            byte[] back =
+                    packer.unpack(new Packed().read(Reader.of(frame.toArray()))).rest();
+            assertArrayEquals(Arrays.copyOfRange(bytes, offset, bytes.length), back);
         }
     }
 
@@ -49,12 +53,36 @@ class PackerTest {
     void bytesThatEndTooSoonOrTooLateAreMalformed() {
         byte[] packed = packer.pack(
                         new byte[] {1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2, 3}, 0, 25)
-                .rest();
+                .copyOfStored();
         for (int length = 0; length < packed.length + 20; length++) {
             byte[] other = Arrays.copyOf(packed, length);
-            if (length != packed.length)
-                assertThrows(MalformedException.class, () -> packer.unpack(other, other.length));
+            // As many bytes as were packed would be those bytes themselves.
+            if (length != packed.length && length != 25)
+                assertThrows(
+                        MalformedException.class,
+                        () -> new Packed().wrap(other, 0, other.length, 25).check());
         }
+    }
+
+    @Test
+    void whateverAPeerSendsIsRefusedOrCanBeUnpacked() {
+        int refused = 0;
+        for (int round = 0; round < 20_000; round++) {
+            byte[] bytes = sparse(random.nextInt(200));
+            Writer out = new Writer();
+            packer.pack(bytes, 0, bytes.length).write(out);
+            byte[] frame = out.toArray();
+            frame[random.nextInt(frame.length)] = (byte) random.nextInt(256);
+            Packed taken = new Packed();
+            try {
+                taken.read(Reader.of(frame));
+            } catch (MalformedException e) {
+                refused++;
+                continue;
+            }
+            assertEquals(taken.unpackedBytes(), packer.unpack(taken).remaining());
+        }
+        assertTrue(refused > 1000 && refused < 19_000, refused + " were refused");
     }
 
     /** A packed record is shorter than its reader takes it to be, which matters at the end of what is durable. */
@@ -65,7 +93,7 @@ class PackerTest {
         List<RecoveredEntry> entries = new ArrayList<>();
         for (int index = 1; index <= 300; index++) {
             byte[] bytes = sparse(random.nextInt(1500));
-            long handle = rig.storage.group(1).append(index, 1, 0, bytes, 0, bytes.length);
+            long handle = rig.storage.group(1).append(index, 1, 0, new Packer().pack(bytes, 0, bytes.length));
             contents.add(bytes);
             entries.add(new RecoveredEntry(index, 1, 0, handle, bytes.length));
             if (random.nextBoolean()) rig.settle();

@@ -102,7 +102,7 @@ class QuarantineTest {
         rig.storage.group(1).setAside("a test");
         rig.settle();
         List<String> kept = requireNonNull(rig.storage.quarantine().of(1)).files();
-        rig.storage.group(1).append(1, 1, 0, new byte[1], 0, 1);
+        rig.storage.group(1).append(1, 1, 0, new Packer().pack(new byte[1], 0, 1));
         rig.storage.releaseQuarantine(1);
         rig.loop.run(200_000_000_000L, () -> {}); // with nothing flushed
         assertTrue(rig.disk.list().containsAll(kept));
@@ -115,7 +115,7 @@ class QuarantineTest {
     void aReleaseDoesNotCoverACopyThatIsSetAsideAfterIt() {
         fill();
         rig.storage.group(1).setAside("the first");
-        rig.storage.group(1).append(1, 1, 0, new byte[1], 0, 1);
+        rig.storage.group(1).append(1, 1, 0, new Packer().pack(new byte[1], 0, 1));
         rig.storage.releaseQuarantine(1);
         rig.storage.group(1).setAside("the second");
         rig.settle();

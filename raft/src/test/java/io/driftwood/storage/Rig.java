@@ -57,7 +57,8 @@ final class Rig {
         for (int i = 0; i < count; i++) {
             long index = log.lastIndex() + 1;
             byte[] bytes = content(group, index);
-            entries.add(new RecoveredEntry(index, 1, 0, log.append(index, 1, 0, bytes, 0, bytes.length), bytes.length));
+            entries.add(new RecoveredEntry(
+                    index, 1, 0, log.append(index, 1, 0, new Packer().pack(bytes, 0, bytes.length)), bytes.length));
             settle();
         }
         return entries;
@@ -89,8 +90,8 @@ final class Rig {
         List<Object> answers = new ArrayList<>();
         var callback = new EntryCallback() {
             @Override
-            public void read(Reader bytes) {
-                answers.add(copy(bytes));
+            public void read(Packed bytes) {
+                answers.add(copy(new Packer().unpack(bytes)));
             }
 
             @Override

@@ -12,7 +12,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +28,8 @@ class StorageTest {
     void groupsShareOneSync() {
         rig.settle();
         long syncs = storage.syncs();
-        for (int group = 1; group <= 5; group++) storage.group(group).append(1, 1, 0, new byte[10], 0, 10);
+        for (int group = 1; group <= 5; group++)
+            storage.group(group).append(1, 1, 0, new Packer().pack(new byte[10], 0, 10));
         assertTrue(storage.durable() < storage.position());
         rig.settle();
         assertEquals(storage.position(), storage.durable());
@@ -39,7 +39,7 @@ class StorageTest {
     @Test
     void thereIsNoRoomUntilTheDiskCatchesUp() {
         GroupLog log = storage.group(1);
-        while (storage.hasRoom()) log.append(log.lastIndex() + 1, 1, 0, new byte[100], 0, 100);
+        while (storage.hasRoom()) log.append(log.lastIndex() + 1, 1, 0, new Packer().pack(new byte[100], 0, 100));
         assertTrue(log.lastIndex() * 100 <= Rig.TINY.pendingBytes());
         rig.settle();
         assertTrue(storage.hasRoom());
@@ -53,7 +53,7 @@ class StorageTest {
         byte[] bytes = new byte[40 << 10];
         Arrays.fill(bytes, (byte) 1);
         while (small.log().headSequence() < 3) {
-            log.append(1, 1, 0, bytes, 0, small.log().headSequence() == 1 ? bytes.length : 100);
+            log.append(1, 1, 0, new Packer().pack(bytes, 0, small.log().headSequence() == 1 ? bytes.length : 100));
             log.resetTo(null);
             small.budget().review(new DiskBudget.Needs(0, 0, 0, 0, 0));
             loop.run(100_000_000, small::flush);
@@ -85,8 +85,10 @@ class StorageTest {
             RecoveredEntry entry = backlogs.get(group - 1).get(i / 2);
             storage.group(group).read(entry.handle(), entry.length(), new EntryCallback() {
                 @Override
-                public void read(Reader bytes) {
-                    assertArrayEquals(Rig.content(group, entry.index()), bytes.rest());
+                public void read(Packed bytes) {
+                    assertArrayEquals(
+                            Rig.content(group, entry.index()),
+                            new Packer().unpack(bytes).rest());
                     served.add(group);
                 }
 
@@ -109,7 +111,7 @@ class StorageTest {
     void anEntryLargerThanASegmentSurvives() {
         byte[] large = new byte[4 << 20];
         large[large.length - 1] = 9;
-        storage.group(1).append(1, 3, 255, large, 0, large.length);
+        storage.group(1).append(1, 3, 255, new Packer().pack(large, 0, large.length));
         rig.append(1, 2);
         Rig next = rig.restart(_ -> {});
         RecoveredEntry entry = next.storage.group(1).takeRecovered().getFirst();

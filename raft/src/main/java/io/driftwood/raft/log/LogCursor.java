@@ -1,7 +1,7 @@
 package io.driftwood.raft.log;
 
 import io.driftwood.storage.EntryCallback;
-import io.driftwood.wire.Reader;
+import io.driftwood.storage.Packed;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public final class LogCursor {
     private final RaftLog log;
     private final EntryCache cache;
     private final long aheadBytes;
-    private final Reader view = new Reader();
+    private final Packed view = new Packed();
     private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
 
     /** Only while it reads from the disk, when it would otherwise make as much garbage as the log has bytes. */
@@ -30,6 +30,7 @@ public final class LogCursor {
     private static final class Fetch implements EntryCallback {
         long index;
         byte[] bytes = {};
+        int length;
         boolean hasArrived;
 
         @Nullable
@@ -39,11 +40,11 @@ public final class LogCursor {
         boolean wanted = true;
 
         @Override
-        public void read(Reader entry) {
-            int length = entry.remaining();
+        public void read(Packed entry) {
+            length = entry.storedBytes();
             if (bytes.length < length || bytes.length > Math.max(SMALL_BYTES, 4 * length))
                 bytes = new byte[length < SMALL_BYTES ? Integer.highestOneBit(2 * length + 1) : length + length / 8];
-            System.arraycopy(entry.array(), entry.position(), bytes, 0, length);
+            System.arraycopy(entry.array(), entry.offset(), bytes, 0, length);
             hasArrived = true;
         }
 
@@ -71,14 +72,14 @@ public final class LogCursor {
 
     /** The entry's bytes, or null if they are on their way; their arrival makes a turn. It reads ahead to the limit. */
     @Nullable
-    public Reader get(long index, long limit) {
+    public Packed get(long index, long limit) {
         while (!fetches.isEmpty() && fetches.getFirst().index < index) drop(fetches.removeFirst());
         int length = (int) log.bytes(index - 1, index);
-        if (length == 0) return view.wrap(cache.array(), 0, 0);
+        if (length == 0) return view.plain(cache.array(), 0, 0);
         long position = log.cachePosition(index);
         if (cache.holds(position)) {
             if (!spare.isEmpty()) spare.clear();
-            return view.wrap(cache.array(), cache.offset(position), length);
+            return view.wrap(cache.array(), cache.offset(position), log.cachedBytes(index), length);
         }
 
         if (!fetches.isEmpty() && fetches.getFirst().index != index) abandonFetches();
@@ -91,7 +92,7 @@ public final class LogCursor {
         }
         if (!first.hasArrived) return null;
         badReadings = 0;
-        return view.wrap(first.bytes, 0, length);
+        return view.wrap(first.bytes, 0, first.length, length);
     }
 
     /** Or each step back would queue its reads behind all the useless ones of the steps before. */

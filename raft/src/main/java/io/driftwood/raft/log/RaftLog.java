@@ -8,6 +8,7 @@ import io.driftwood.raft.config.Terms;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.RecoveredEntry;
 import io.driftwood.storage.Storage;
@@ -41,6 +42,7 @@ public final class RaftLog {
     private final EntryIndex entries = new EntryIndex();
     private final long[] recentIndexes = new long[RECENT_ENTRIES];
     private final long[] recentPositions = new long[RECENT_ENTRIES];
+    private final int[] recentStoredBytes = new int[RECENT_ENTRIES];
 
     /** The checkpoint's configuration and those after it, by index. */
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
@@ -117,20 +119,27 @@ public final class RaftLog {
         writtenPosition = storage.position();
     }
 
-    /** Adds an entry, in place of any from its index on. */
+    /** Adds an entry that is not worth packing. */
     public void append(long index, int entryTerm, int tag, byte[] bytes, int offset, int length) {
+        append(index, entryTerm, tag, new Packed().plain(bytes, offset, length));
+    }
+
+    /** Adds an entry, in place of any from its index on. */
+    public void append(long index, int entryTerm, int tag, Packed entry) {
         if (index <= lastIndex()) truncateFrom(index);
         check(entryTerm >= lastTerm(), "terms never fall along a log");
         check(entryTerm <= Terms.raftTerm(term), "a term is noted before its entries are");
         if (EntryTag.kind(tag) == EntryTag.CONFIGURATION) {
-            configuration = Configuration.read(new Reader().wrap(bytes, offset, length));
+            check(entry.isPlain(), "a configuration is not packed");
+            configuration = Configuration.read(new Reader().wrap(entry.array(), entry.offset(), entry.storedBytes()));
             configurations.put(index, configuration);
             saveState();
         }
-        entries.add(entryTerm, tag, stored.append(index, entryTerm, tag, bytes, offset, length), length);
+        entries.add(entryTerm, tag, stored.append(index, entryTerm, tag, entry), entry.unpackedBytes());
         writtenPosition = storage.position();
         recentIndexes[(int) (index % RECENT_ENTRIES)] = index;
-        recentPositions[(int) (index % RECENT_ENTRIES)] = cache.put(bytes, offset, length);
+        recentPositions[(int) (index % RECENT_ENTRIES)] = cache.put(entry.array(), entry.offset(), entry.storedBytes());
+        recentStoredBytes[(int) (index % RECENT_ENTRIES)] = entry.storedBytes();
     }
 
     private void truncateFrom(long index) {
@@ -297,7 +306,7 @@ public final class RaftLog {
         return entries.tag(index);
     }
 
-    /** The bytes of the entries after {@code from}, up to and including {@code to}. */
+    /** The unpacked bytes of the entries after {@code from}, up to and including {@code to}. */
     public long bytes(long from, long to) {
         return entries.bytes(from, to);
     }
@@ -306,6 +315,11 @@ public final class RaftLog {
     public long cachePosition(long index) {
         int slot = (int) (index % RECENT_ENTRIES);
         return recentIndexes[slot] == index ? recentPositions[slot] : EntryCache.NOWHERE;
+    }
+
+    /** How much of the {@link EntryCache} an entry takes that is there. */
+    int cachedBytes(long index) {
+        return recentStoredBytes[(int) (index % RECENT_ENTRIES)];
     }
 
     public void read(long index, EntryCallback callback) {
@@ -412,9 +426,9 @@ public final class RaftLog {
     }
 
     /** Writes the entries after the checkpoint again, at the head of the node's log. None is left before it. */
-    public void repeat(List<byte[]> contents) {
+    public void repeat(List<Packed> contents) {
         List<GroupLog.Copy> copies = new ArrayList<>();
-        for (byte[] bytes : contents) {
+        for (Packed bytes : contents) {
             long index = baseIndex() + copies.size() + 1;
             copies.add(new GroupLog.Copy(termAt(index), tagAt(index), bytes));
         }

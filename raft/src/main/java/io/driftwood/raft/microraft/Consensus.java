@@ -9,6 +9,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.AppendMessage;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftMessageBody;
+import io.driftwood.storage.Packed;
 import io.driftwood.wire.Reader;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -247,10 +248,10 @@ public final class Consensus {
     }
 
     /** Appends an entry of this leader's term, and copies its bytes. */
-    public void propose(int tag, byte[] bytes, int length) {
+    public void propose(int tag, Packed entry) {
         check(isLeader(), "only a leader proposes");
         entries.clear();
-        collect(log.lastIndex() + 1, state.term(), tag, bytes, 0, length);
+        collect(log.lastIndex() + 1, state.term(), tag, entry);
         state.log().appendEntries(entries);
         settle();
     }
@@ -287,8 +288,8 @@ public final class Consensus {
         append.readEntries(in, header.raftTerm(), collector);
     }
 
-    private void collect(long index, int term, int tag, byte[] array, int offset, int length) {
-        entries.add(runtime.spareEntry(state.log()).set(index, term, tag, array, offset, length));
+    private void collect(long index, int term, int tag, Packed entry) {
+        entries.add(runtime.spareEntry(state.log()).set(index, term, tag, entry));
     }
 
     /**

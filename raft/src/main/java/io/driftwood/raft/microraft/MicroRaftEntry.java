@@ -1,6 +1,7 @@
 package io.driftwood.raft.microraft;
 
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.storage.Packed;
 import io.microraft.model.log.LogEntry;
 
 /**
@@ -13,27 +14,23 @@ final class MicroRaftEntry implements LogEntry {
     private long index;
     private int term;
     private int tag;
-    private byte[] array = STORED;
-    private int offset;
-    private int length;
+    private final Packed bytes = new Packed();
 
-    MicroRaftEntry set(long index, int term, int tag, byte[] array, int offset, int length) {
+    MicroRaftEntry set(long index, int term, int tag, Packed entry) {
         this.index = index;
         this.term = term;
         this.tag = tag;
-        this.array = array;
-        this.offset = offset;
-        this.length = length;
+        bytes.wrap(entry);
         return this;
     }
 
     static MicroRaftEntry stored(long index, int term) {
-        return new MicroRaftEntry().set(index, term, 0, STORED, 0, 0);
+        return new MicroRaftEntry().set(index, term, 0, new Packed());
     }
 
     void storeIn(RaftLog log) {
-        log.append(index, term, tag, array, offset, length);
-        array = STORED;
+        log.append(index, term, tag, bytes);
+        bytes.plain(STORED, 0, 0);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.driftwood.raft.message.MemberSender;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.Disk;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
@@ -54,7 +55,7 @@ public final class SnapshotReceiver {
     private final Host host;
 
     /** Chunks that have come out of order, or ahead of the disk. At most a window. */
-    private final TreeMap<Integer, byte[]> waiting = new TreeMap<>();
+    private final TreeMap<Integer, Packed> waiting = new TreeMap<>();
 
     private State state = State.RECEIVING;
     private @Nullable CheckpointWriter writer;
@@ -95,7 +96,7 @@ public final class SnapshotReceiver {
         } else {
             // A malformed one is refused now, while that can only cost its sender the connection.
             if (chunk.number() == 0) Opening.of(chunk.bytes());
-            waiting.put(chunk.number(), chunk.bytes());
+            waiting.put(chunk.number(), chunk.chunk());
         }
     }
 
@@ -110,10 +111,10 @@ public final class SnapshotReceiver {
             state = State.SYNCING;
             writer.finish(this::finished);
         }
-        byte[] chunk = state == State.RECEIVING ? waiting.get(nextNumber) : null;
+        Packed chunk = state == State.RECEIVING ? waiting.get(nextNumber) : null;
         if (chunk == null) return false;
-        if (writer != null) writer.write(chunk, 0, chunk.length);
-        else if (!begin(Opening.of(chunk))) return false;
+        if (writer != null) writer.write(chunk);
+        else if (!begin(Opening.of(chunk.array()))) return false;
         waiting.remove(nextNumber++);
         acknowledge();
         return true;

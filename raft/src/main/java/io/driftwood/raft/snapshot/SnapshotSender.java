@@ -8,8 +8,8 @@ import io.driftwood.raft.message.MemberSender;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.CheckpointReader;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.StoredCheckpoint;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -62,12 +62,11 @@ public final class SnapshotSender {
         reader = checkpoint.read();
         progressNs = clock.nowNs();
         byte[] position = checkpoint.metadata();
-        add(
-                new Writer()
-                        .raw(position, 0, position.length)
-                        .i64(checkpoint.unpackedBytes())
-                        .toArray(),
-                false);
+        byte[] opening = new Writer()
+                .raw(position, 0, position.length)
+                .i64(checkpoint.unpackedBytes())
+                .toArray();
+        add(opening, opening.length, false);
     }
 
     public long index() {
@@ -95,25 +94,25 @@ public final class SnapshotSender {
         }
         if (state != State.READING || window.size() >= WINDOW || windowBytes >= WINDOW_BYTES || !throttle.allows())
             return false;
-        Reader chunk = reader.poll();
+        Packed chunk = reader.pollPacked();
         String damage = reader.damage();
         if (chunk != null) {
-            add(chunk.rest(), false);
+            add(chunk.copyOfStored(), chunk.unpackedBytes(), false);
         } else if (damage != null) {
             checkpoint.damaged(damage);
             state = State.ABANDONED;
         } else if (reader.isDone()) {
-            add(new byte[0], true);
+            add(new byte[0], 0, true);
             state = State.ALL_SENT;
         }
         return chunk != null;
     }
 
-    private void add(byte[] bytes, boolean isLast) {
-        var chunk = new InstallSnapshotMessage(transfer, nextNumber++, isLast, bytes);
+    private void add(byte[] bytes, int unpackedBytes, boolean isLast) {
+        var chunk = new InstallSnapshotMessage(transfer, nextNumber++, isLast, unpackedBytes, bytes);
         window.addLast(chunk);
-        windowBytes += bytes.length;
-        throttle.spend(bytes.length);
+        windowBytes += unpackedBytes;
+        throttle.spend(unpackedBytes);
         sender.send(to, chunk);
     }
 
@@ -121,7 +120,7 @@ public final class SnapshotSender {
         if (ack.transfer() != transfer) return;
         if (ack.nextNumber() < 0) state = State.ABANDONED;
         while (!window.isEmpty() && window.getFirst().number() < ack.nextNumber()) {
-            windowBytes -= window.removeFirst().bytes().length;
+            windowBytes -= window.removeFirst().unpackedBytes();
             progressNs = clock.nowNs();
         }
     }

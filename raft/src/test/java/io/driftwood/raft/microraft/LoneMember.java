@@ -12,6 +12,7 @@ import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftMessageBody;
 import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.storage.Packed;
 import io.driftwood.storage.SteppedLoop;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
@@ -45,6 +46,10 @@ final class LoneMember implements Consensus.Output {
             return new Entry(term, EntryTag.of(EntryTag.CONFIGURATION, 1), Reader.of(out.toArray()));
         }
 
+        Packed packed() {
+            return new Packed().plain(bytes(), 0, bytes().length);
+        }
+
         byte[] bytes() {
             return content.array();
         }
@@ -62,7 +67,7 @@ final class LoneMember implements Consensus.Output {
 
         Reader bytes() {
             Writer out = new Writer();
-            for (Entry entry : entries) AppendMessage.writeEntry(out, entry.term, entry.tag, entry.content);
+            for (Entry entry : entries) AppendMessage.writeEntry(out, entry.term, entry.tag, entry.packed());
             return Reader.of(out.toArray());
         }
     }
@@ -126,7 +131,7 @@ final class LoneMember implements Consensus.Output {
     }
 
     void propose(Entry entry) {
-        consensus.propose(entry.tag, entry.bytes(), entry.bytes().length);
+        consensus.propose(entry.tag, entry.packed());
     }
 
     private void say(Object what) {

@@ -11,6 +11,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
@@ -94,7 +95,7 @@ class FileDiskTest implements Loop {
                 for (int i = 0; i < 60; i++) {
                     if (i % 20 == 10) checkpoint(storage, log, bytes);
                     random.nextBytes(bytes);
-                    log.append(log.lastIndex() + 1, 1, 0, bytes, 0, bytes.length);
+                    log.append(log.lastIndex() + 1, 1, 0, new Packer().pack(bytes, 0, bytes.length));
                 }
                 var put = new CompletableFuture<Boolean>();
                 storage.putRecord("last", bytes.clone(), () -> put.complete(true));

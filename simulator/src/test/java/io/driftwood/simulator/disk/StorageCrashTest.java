@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -73,7 +74,7 @@ class StorageCrashTest {
         user.pass(10_000_000);
         long durable = storage.durable();
         user.disk.setFull(true);
-        storage.group(9).append(1, 1, 0, new byte[100], 0, 100);
+        storage.group(9).append(1, 1, 0, new Packer().pack(new byte[100], 0, 100));
         user.pass(5_000_000_000L);
         assertEquals(durable, storage.durable());
         assertFalse(storage.hasRoom());

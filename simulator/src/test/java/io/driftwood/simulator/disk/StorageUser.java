@@ -15,6 +15,8 @@ import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Packed;
+import io.driftwood.storage.Packer;
 import io.driftwood.storage.RecoveredEntry;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
@@ -156,7 +158,7 @@ final class StorageUser {
         byte[] bytes = content(++serial);
         long index = log.lastIndex() + 1;
         int kind = random.nextInt(256);
-        long handle = log.append(index, serial, kind, bytes, 0, bytes.length);
+        long handle = log.append(index, serial, kind, new Packer().pack(bytes, 0, bytes.length));
         List<RecoveredEntry> entries = new ArrayList<>(kept.entries);
         entries.add(new RecoveredEntry(index, serial, kind, handle, bytes.length));
         setEntries(log.id(), entries);
@@ -257,9 +259,9 @@ final class StorageUser {
         if (awaited) readsWaiting++;
         log.read(entry.handle(), entry.length(), new EntryCallback() {
             @Override
-            public void read(Reader bytes) {
+            public void read(Packed bytes) {
                 if (awaited) readsWaiting--;
-                assertArrayEquals(content(entry.term()), copy(bytes));
+                assertArrayEquals(content(entry.term()), copy(new Packer().unpack(bytes)));
             }
 
             @Override
