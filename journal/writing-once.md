@@ -41,3 +41,8 @@ if it is no more than 8 MB/s would write in that time. A disk that is slow becau
 What is given up: a large last batch that the log loses is noticed, and no longer put back. The node counts as a lost disk, as it did for the loss of two batches.
 
 [The measurements](async-writes.md#what-each-change-gains) are beside those of the next change. `LostEndTest` and `StorageCrashTest` have the new cases, and catch the planted bugs `end-recorded-before-sync`, `durable-before-recorded` and `one-record-for-two-batches`.
+
+## A seed that looked like a loss
+
+In seed 347 at `5e2ea59e`, a power cut left a log that counted as lost. The scene had deleted the newer file of the record, and took the node for mended at once, since a log that is a batch beyond
+the older file is rightly trusted. One batch later the older file was the newer, and nothing could vouch for the log. The scrubber had not come to the file yet. The scene now waits until both files are sound.

@@ -169,6 +169,10 @@ final class EndRecord {
         return isExpected && foundOther == BLANK ? logEnd > foundEnd : logEnd >= foundEnd;
     }
 
+    boolean foundBothFilesSound() {
+        return foundOther >= UNKNOWN;
+    }
+
     /** Whether a file that is torn may have named a batch after all those that a log which ends there has. */
     boolean mayHaveNamedMoreThan(long logEnd) {
         // With no log at all, the disk is new or lost, and there is nothing to doubt.

@@ -162,6 +162,11 @@ public final class Storage {
         return hadHeadRecord;
     }
 
+    /** S12. With only one file of its {@link EndRecord}, a log may pass for whole now, and for lost after one batch more. */
+    public boolean hadWholeEndRecord() {
+        return end.foundBothFilesSound();
+    }
+
     /**
      * S12. Whether a group may lack one batch that was durable: see {@link DoubtedEnd}.
      *

@@ -124,6 +124,19 @@ class LostEndTest {
         };
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFileOfTheRecordThatIsLostUnderARunningLogIsReplaced(int index) {
+        rig.append(1, 3);
+        rig.disk.files().remove(EndRecord.FILES.get(index));
+        assertFalse(rig.restart(_ -> {}).storage.hadWholeEndRecord());
+        rig.append(1, 1);
+        rig.storage.scrub(0);
+        rig.settle();
+        Storage found = rig.restart(_ -> {}).storage;
+        assertTrue(found.hadWholeEndRecord() && !found.hasLostItsEnd());
+    }
+
     @Test
     void aLargeBatchIsWrittenOnce() {
         rig.append(1, 1);

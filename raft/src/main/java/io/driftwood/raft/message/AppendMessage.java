@@ -66,8 +66,7 @@ public final class AppendMessage implements RaftMessageBody {
             entry.read(in);
             if (term < lastTerm || count == MAX_ENTRIES)
                 throw new MalformedException("an append is out of order or too long");
-            if (entry.unpackedBytes() > RaftLog.MAX_ENTRY_BYTES)
-                throw new MalformedException("no such entry");
+            if (entry.unpackedBytes() > RaftLog.MAX_ENTRY_BYTES) throw new MalformedException("no such entry");
             if (EntryTag.kind(tag) != EntryTag.COMMAND && !entry.isPlain())
                 throw new MalformedException("only a command may be packed");
             if (EntryTag.kind(tag) == EntryTag.CONFIGURATION)

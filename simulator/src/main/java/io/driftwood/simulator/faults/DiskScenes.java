@@ -146,7 +146,8 @@ public final class DiskScenes {
     /** Whether a restart would find every copy, with all that had been applied. */
     private boolean couldRestart(Machine machine, List<MemberStatus> before) {
         List<Storage> found = machine.disk().inspect(cluster.tuning().storage());
-        if (found.stream().anyMatch(log -> !log.quarantine().isEmpty() || log.hasLostItsEnd())
+        if (found.stream()
+                        .anyMatch(log -> !log.quarantine().isEmpty() || log.hasLostItsEnd() || !log.hadWholeEndRecord())
                 || found.getFirst().record("cluster") == null) return false;
         for (MemberStatus member : before) {
             if (machine.member(member.group()) != null
