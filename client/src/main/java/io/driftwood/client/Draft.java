@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,9 +139,14 @@ public final class Draft {
         writeAfterRefs(out);
     }
 
-    byte[] toImage(ToLongFunction<@Nullable Ref> idOf) {
+    /** The image of a transaction's new object. Its parts are made first. */
+    byte[] build(ImageBuilder.Maker maker, Ref object) {
+        return (hasParts() ? withParts(part -> maker.createPart(object, part)) : this).toImage(maker);
+    }
+
+    byte[] toImage(ImageBuilder.Maker maker) {
         Writer out = new Writer(check()).i64(header());
-        for (Ref ref : refs) out.i64(idOf.applyAsLong(ref));
+        for (Ref ref : refs) out.i64(maker.idOf(ref));
         writeAfterRefs(out);
         return out.array();
     }

@@ -1,11 +1,13 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.routing.Where;
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.NewObjects;
+import io.driftwood.client.internal.transactions.Readings;
+import io.driftwood.client.internal.transactions.WriteSet;
 import io.driftwood.client.internal.watches.ReadSet;
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
@@ -13,8 +15,6 @@ import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,29 +37,18 @@ public final class Transaction {
     private final HandleOwner owner;
     private final Engine engine;
     private final TransactionLeases leases;
-    private final List<Access> reads = new ArrayList<>(2);
+    private final Readings<View> readings = new Readings<>();
     private final WriteSet writes = new WriteSet();
-    /** By name, as the owner's {@link HandleOwner#created} is. */
-    private NewObjects created = NewObjects.NONE;
-
-    /** The new objects whose images no view shares, and so can be written in place. */
-    private final BitSet unshown = new BitSet(0);
-    /** Handles of other scopes that it names. */
-    private final List<Ref> borrowed = new ArrayList<>(4);
-    /** How many of those it holds itself already. */
-    private int borrowedHeld;
-    /** The latest reading of each mutable object. */
-    private final Map<Long, View> seen = new HashMap<>(4);
+    private final Workspace workspace;
 
     private Map<Object, Deferred> deferred = Map.of();
     private List<NamedRoot> dependsOn = List.of();
     private TransactionLeases.@Nullable OfAttempt received;
-    private final CallLock calls = new CallLock();
-    private boolean isFlushed;
-    /** The one reply that all its readings came in, and whether there were others after all. */
-    private byte @Nullable [] snapshot;
+    /** Null until a collection needs it. */
+    private @Nullable CallLock calls;
 
-    private boolean spansInstants;
+    private boolean hasBodyReturned;
+    private boolean isFlushed;
     private boolean expectsTypes;
     private boolean mayOnlyRead;
     private boolean ended;
@@ -68,6 +57,7 @@ public final class Transaction {
         this.owner = owner;
         this.engine = owner.engine;
         this.leases = leases;
+        workspace = new Workspace(owner);
     }
 
     public View read(Ref object) {
@@ -83,28 +73,34 @@ public final class Transaction {
     public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
         if (writes.all.isEmpty() && !isNew(object)) return readCommitted(object, path);
-        return new Changes(Integer.MAX_VALUE, created).readAsync(object, path);
+        return new Changes(Integer.MAX_VALUE, workspace.created).readAsync(object, path);
     }
 
     /** A {@link #readAsync} that shows the changes made so far and none that come later, for what reads as it is consumed. */
     public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
         checkRunning();
-        unshown.clear();
-        Changes soFar = new Changes(writes.all.size(), created.copy());
+
+        Changes soFar = new Changes(writes.all.size(), workspace.snapshot());
         return soFar::readAsync;
     }
 
     /** The same for one object alone. It asks nothing of the cluster if the object is mutable, and this attempt has read it. */
     public synchronized CompletableFuture<View> recall(Ref object) {
-        Changes soFar = new Changes(writes.all.size(), created);
+        Changes soFar = new Changes(writes.all.size(), workspace.created);
         long id = idOf(object);
-        View known = isNew(object) || seen.containsKey(id) ? soFar.changed(id, seen.get(id)) : null;
+        View known = isNew(object) || readings.latest(id) != null ? soFar.changed(id, readings.latest(id)) : null;
         return known != null ? CompletableFuture.completedFuture(known) : soFar.readAsync(object, ReadPath.NONE);
     }
 
     /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
     public <T extends @Nullable Object> T exclusively(Supplier<T> call) {
-        return calls.run(call, timeLeftNs());
+        return callLock().run(call, timeLeftNs());
+    }
+
+    private synchronized CallLock callLock() {
+        if (calls == null) calls = new CallLock();
+        if (hasBodyReturned) calls.close();
+        return calls;
     }
 
     private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
@@ -136,8 +132,7 @@ public final class Transaction {
 
     private synchronized @Nullable View noteField(long object, int field, PathRead read, @Nullable View tree) {
         if (ended) return tree;
-        reads.add(new Access.ExpectRef(object, field, tree == null ? Refs.NULL : tree.id()));
-        noteInstant(read.firstReply);
+        readings.add(new Access.ExpectRef(object, field, tree == null ? Refs.NULL : tree.id()), read.firstReply);
         return tree == null ? null : noteReadings(tree);
     }
 
@@ -169,8 +164,7 @@ public final class Transaction {
 
     private synchronized Lookup noteEntry(byte[] key, PathRead read, Lookup entry) {
         if (ended) return entry;
-        reads.add(new Access.ExpectEntry(entry.table().id, entry.tag(), key, idOf(entry.value())));
-        noteInstant(read.firstReply);
+        readings.add(new Access.ExpectEntry(entry.table().id, entry.tag(), key, idOf(entry.value())), read.firstReply);
         if (entry.view() != null) noteReadings(entry.view());
         return entry;
     }
@@ -183,17 +177,11 @@ public final class Transaction {
     private void noteReading(View view) {
         if (view.isImmutable()) return;
         if (view.type() == ObjectLayout.CHANNEL) throw new BadArgumentException("a transaction cannot read a channel");
-        View earlier = seen.put(view.id(), view);
+        View earlier = readings.setLatest(view.id(), view);
         // If the two differ then both are expected, and the commit fails as it should.
         if (earlier != null && earlier.hasImageOf(view)) return;
         Access.ExpectImage reading = view.expectation();
-        reads.add(reading);
-        noteInstant(reading.bytes());
-    }
-
-    private void noteInstant(byte[] reply) {
-        spansInstants |= snapshot != null && snapshot != reply;
-        snapshot = reply;
+        readings.add(reading, reading.bytes());
     }
 
     /** The first so many writes, and the new objects as they then were. */
@@ -217,13 +205,13 @@ public final class Transaction {
         /** One that had yet to be defined has no earlier state to show. */
         private byte[] newImage(long name) {
             int slot = Refs.slot(name);
-            return newObjects.isDefined(slot) ? newObjects.image(slot) : image(owner.handle(name));
+            return newObjects.isDefined(slot) ? newObjects.image(slot) : workspace.image(name);
         }
 
         @Override
         public CompletableFuture<View> read(long id, ReadPath path) {
             synchronized (Transaction.this) {
-                keepBorrowed();
+                workspace.keepBorrowed();
                 return readCommitted(owner.handle(id), path);
             }
         }
@@ -231,9 +219,9 @@ public final class Transaction {
         @Override
         public @Nullable View changed(long id, @Nullable View read) {
             synchronized (Transaction.this) {
-                keepBorrowed();
+                workspace.keepBorrowed();
                 if (Refs.isName(id)) {
-                    unshown.clear(Refs.slot(id));
+                    workspace.shown(id);
                     return new View(owner, id, 0, newImage(id), 0, ReadPath.NONE);
                 }
                 if (read == null || !writes.changes(id)) return read;
@@ -243,114 +231,82 @@ public final class Transaction {
         }
     }
 
-    /**
-     * Before any of its writes is shown. What they store would otherwise be held only at the commit, and a handle on it
-     * could outlive the lender's, and the object.
-     */
-    private void keepBorrowed() {
-        for (; borrowedHeld < borrowed.size(); borrowedHeld++) keep(borrowed.get(borrowedHeld));
-    }
-
     /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */
-    public Ref declare(Place place) {
-        return declare(place.neighbour == null ? place.where() : new Where(Where.Kind.NEAR, idOf(place.neighbour)));
+    public synchronized Ref declare(Place place) {
+        return running().declare(requireNonNull(place));
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
-    public Ref declare() {
-        return declare((Where) null);
-    }
-
-    private synchronized Ref declare(@Nullable Where place) {
-        checkRunning();
-        if (created.count() == Limit.NEW_OBJECTS.max()) throw new BadArgumentException(Limit.NEW_OBJECTS.reached());
-        if (created == NewObjects.NONE) created = new NewObjects(8);
-        created.declare(place);
-        return owner.declare();
+    public synchronized Ref declare() {
+        return running().declare(null);
     }
 
     /** Gives a declared object its fields. Until the commit, its handle works only in this transaction. */
     public synchronized Ref define(Ref declared, Draft fields) {
-        checkRunning();
-        if (!isNew(declared) || created.isDefined(Refs.slot(declared.id)))
-            throw new BadArgumentException("the handle was not declared by this attempt, or is defined already");
-        return defineOrForget(declared, fields, created.count());
-    }
-
-    /** If it fails, only so many new objects are left: a body may catch the error, and go on. */
-    private Ref defineOrForget(Ref declared, Draft fields, int kept) {
-        try {
-            Draft whole = fields.hasParts() ? fields.withParts(part -> create(Place.near(declared), part)) : fields;
-            setImage(declared, whole.toImage(this::idOf));
-            return declared;
-        } catch (RuntimeException refused) {
-            created.forgetFrom(kept);
-            owner.forgetDeclaredFrom(kept);
-            throw refused;
-        }
+        return running().define(declared, fields::build);
     }
 
     /** Makes an object. Until the commit, its handle works only in this transaction. */
     public synchronized Ref create(Place place, Draft fields) {
-        int kept = created.count();
-        return defineOrForget(declare(place), fields, kept);
+        return running().create(requireNonNull(place), fields::build);
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
     public synchronized Ref create(Draft fields) {
-        int kept = created.count();
-        return defineOrForget(declare(), fields, kept);
+        return running().create(null, fields::build);
     }
 
-    public void setRef(Ref object, int field, @Nullable Ref value) {
+    /** For the typed layer: as {@link #define}. */
+    public synchronized Ref defineBy(Ref declared, ImageBuilder fields) {
+        return running().define(declared, fields::build);
+    }
+
+    /** For the typed layer: as {@link #create}, with or without a place. */
+    public synchronized Ref createBy(@Nullable Place place, ImageBuilder fields) {
+        return running().create(place, fields::build);
+    }
+
+    public synchronized void setRef(Ref object, int field, @Nullable Ref value) {
         write(object, new Access.SetRef(idOf(object), field, idOf(value)));
     }
 
-    public void setLong(Ref object, int field, long value) {
+    public synchronized void setLong(Ref object, int field, long value) {
         write(object, new Access.SetLong(idOf(object), field, value));
     }
 
-    public void setBytes(Ref object, int field, byte[] value) {
+    public synchronized void setBytes(Ref object, int field, byte[] value) {
         write(object, new Access.SetBytes(idOf(object), field, value.clone()));
     }
 
     /** As {@link Batch#swapEntry}. */
-    public void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
+    public synchronized void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
         write(table, new Access.PutEntry(idOf(table), key.clone(), Images.checkCapacity(capacity), idOf(value)));
     }
 
     /** Replaces all of an object's fields, however many it had. The draft must be of its type, and mutable. */
-    public void setFields(Ref object, Draft fields) {
+    public synchronized void setFields(Ref object, Draft fields) {
         if (fields.hasParts()) throw new BadArgumentException("an object's new fields cannot have parts");
-        write(object, new Access.SetImage(idOf(object), fields.toImage(this::idOf)));
+        write(object, new Access.SetImage(idOf(object), fields.toImage(workspace)));
     }
 
     /** Adds empty fields until the object has at least so many of each kind. */
-    public void grow(Ref object, int refs, int longs, int blobs) {
+    public synchronized void grow(Ref object, int refs, int longs, int blobs) {
         Draft.checkCounts(refs, longs, blobs);
         write(object, new Access.Grow(idOf(object), refs, longs, blobs));
     }
 
-    private synchronized void write(Ref object, Access write) {
-        if (isNew(object)) {
-            int name = Refs.slot(object.id);
-            setImage(
-                    object,
-                    Images.apply(
-                            write,
-                            unshown.get(name) ? image(object) : image(object).clone()));
-            unshown.set(name);
-            return;
-        }
-        writes.all.add(write);
+    private void write(Ref object, Access write) {
+        if (isNew(object)) workspace.apply(write);
+        else writes.all.add(write);
     }
 
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
     public synchronized void expectType(Ref object, int type) {
         long id = idOf(object);
-        View known = isNew(object) ? new View(owner, id, 0, image(object), 0, ReadPath.NONE) : seen.get(id);
+        View known =
+                isNew(object) ? new View(owner, id, 0, workspace.image(id), 0, ReadPath.NONE) : readings.latest(id);
         if (known == null) {
-            reads.add(new Access.ExpectType(id, Draft.checkType(type)));
+            readings.guards.add(new Access.ExpectType(id, Draft.checkType(type)));
             expectsTypes = true;
         } else if (known.type() != type) {
             throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
@@ -411,7 +367,7 @@ public final class Transaction {
         byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
         Access.SetRoot set = writes.latestToRoot(utf8);
         if (set != null) {
-            keepBorrowed();
+            workspace.keepBorrowed();
             return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
         }
         ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
@@ -420,8 +376,7 @@ public final class Transaction {
 
     private synchronized @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
         if (ended) return value;
-        reads.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id));
-        noteInstant(name);
+        readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
         return value;
     }
 
@@ -446,9 +401,7 @@ public final class Transaction {
 
     /** As {@link Scope#keep}: a handle of this attempt's own, so that the other's scope may close before the commit. */
     public Ref keep(Ref handle) {
-        if (isNew(handle)) return handle;
-        engine.checkOwns(handle);
-        return owner.copy(handle.owner, handle.id);
+        return workspace.keep(handle);
     }
 
     /** This attempt's {@link Deferred} changes to the structure that begins at an object, or for null to none. They are made if need be. */
@@ -472,7 +425,8 @@ public final class Transaction {
 
     /** Null if nothing was deferred, or it has been flushed. */
     synchronized @Nullable CompletableFuture<?> flush() {
-        if (!calls.close())
+        hasBodyReturned = true;
+        if (calls != null && !calls.close())
             return CompletableFuture.failedFuture(new BadArgumentException(
                     "a transaction's body returned while another thread was still changing a collection with it"));
         if (deferred.isEmpty() || isFlushed) return null;
@@ -492,7 +446,7 @@ public final class Transaction {
      */
     public synchronized CompletableFuture<Void> untilChanged() {
         if (!ended) throw new BadArgumentException("a transaction's body cannot wait for a change");
-        ReadSet readSet = ReadSet.of(reads);
+        ReadSet readSet = ReadSet.of(readings.guards);
         CallFuture<Void> changed = new CallFuture<>();
         engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
         RootChecks checks = rootChecks();
@@ -520,29 +474,17 @@ public final class Transaction {
     }
 
     private boolean isNew(Ref object) {
-        return object.owner == owner && object.isPending();
-    }
-
-    private byte[] image(Ref object) {
-        int name = Refs.slot(object.id);
-        if (!created.isDefined(name))
-            throw new BadArgumentException("the object has been declared, but not yet defined");
-        return created.image(name);
-    }
-
-    private void setImage(Ref object, byte[] image) {
-        created.setImage(Refs.slot(object.id), image);
+        return workspace.isNew(object);
     }
 
     /** An id, or the name of a new object. */
-    private synchronized long idOf(@Nullable Ref handle) {
+    private long idOf(@Nullable Ref handle) {
+        return running().idOf(handle);
+    }
+
+    private Workspace running() {
         checkRunning();
-        if (handle == null) return Refs.NULL;
-        if (handle.owner != owner) {
-            engine.checkOwns(handle);
-            borrowed.add(handle);
-        }
-        return handle.id;
+        return workspace;
     }
 
     private void checkRunning() {
@@ -552,26 +494,20 @@ public final class Transaction {
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
     synchronized @Nullable ChangeSet end(boolean keepsChanges) {
         // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
-        if (ended) spansInstants |= snapshot != null;
+        if (ended) readings.noteLaterInstant();
         boolean acknowledges = !ended && keepsChanges;
         ended = true;
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
-        else if (received != null) spansInstants |= reads.addAll(received.giveUp());
-        if (keepsChanges && (!writes.all.isEmpty() || created.count() > 0)) {
+        else if (received != null) readings.addUnproven(received.giveUp());
+        if (keepsChanges && (!writes.all.isEmpty() || workspace.created.count() > 0)) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
-            if (!created.areAllDefined())
+            if (!workspace.created.areAllDefined())
                 throw new BadArgumentException("the transaction declared an object and never defined it");
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
-            return new ChangeSet(reads, writes.all, created);
+            return new ChangeSet(readings.guards, writes.all, workspace.created);
         }
-        if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), NewObjects.NONE);
-        // X8. What came in one reply was all so at one instant, which is then the transaction's.
-        if (!spansInstants) return null;
-        // A wrong type, which may be what has failed, would be reported before a stale reading.
-        List<Access> readings = reads.stream()
-                .filter(read -> !(read instanceof Access.ExpectType))
-                .toList();
-        return new ChangeSet(readings, List.of(), NewObjects.NONE);
+        if (keepsChanges && expectsTypes) return new ChangeSet(readings.guards, List.of(), NewObjects.NONE);
+        return readings.toValidate();
     }
 
     synchronized boolean changesRoots() {
@@ -581,11 +517,11 @@ public final class Transaction {
     /** B9. It may be deleting what it has used, which a check afterwards would hold against it. But it commits on the roots' shard. */
     private void expectRoots() {
         for (NamedRoot root : dependsOn)
-            reads.add(new Access.ExpectRoot(Utf8.encode(root.name(), BadArgumentException::new), root.id()));
+            readings.guards.add(new Access.ExpectRoot(Utf8.encode(root.name(), BadArgumentException::new), root.id()));
     }
 
     /** Once it has ended. */
     List<Ref> borrowed() {
-        return borrowed;
+        return workspace.borrowed;
     }
 }

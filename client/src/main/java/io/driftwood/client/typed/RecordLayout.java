@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import java.lang.invoke.MethodHandle;
@@ -200,6 +201,31 @@ final class RecordLayout {
             encoder.invokeExact(value, sink);
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
+        }
+    }
+
+    /** Null if the record was read with more than it has a place for, and so needs a {@link #draft}. */
+    @Nullable
+    ImageBuilder imageOf(Object value, int number) {
+        return shape.origins.of(value) == null ? new RecordImage(value, number) : null;
+    }
+
+    private final class RecordImage extends ImageBuilder implements Slot.Sink {
+        private final Object value;
+
+        RecordImage(Object value, int number) {
+            super(number, refCount, longCount, bytesCount, isImmutable);
+            this.value = value;
+        }
+
+        @Override
+        protected void fill() {
+            store(value, this);
+        }
+
+        @Override
+        public void setList(int field, Draft list) {
+            setPart(field, list);
         }
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.Message;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
@@ -41,6 +42,7 @@ public final class Schema {
 
     private final Driftwood heap;
     private final Redeclaring numbers;
+    private final Snapshot.Decoder plainDecoder = decoderWith(Lists.NONE);
 
     private Schema(Driftwood heap, Redeclaring numbers) {
         this.heap = heap;
@@ -114,6 +116,13 @@ public final class Schema {
         return layout.draft(value, number(layout), heap);
     }
 
+    /** A shorter way to a new object's bytes. Null if the record was read with more than it has a place for. */
+    @Nullable
+    ImageBuilder imageOf(Record value) {
+        RecordLayout layout = RecordLayout.of(value.getClass());
+        return layout.imageOf(value, number(layout));
+    }
+
     /**
      * For collections: whether all that a newer program can add to such a record shows in its object's number of fields. It does not if the
      * record holds another, or a number that reads rounded once it has been widened.
@@ -174,13 +183,16 @@ public final class Schema {
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
-        Snapshot.Decoder decoder = new Snapshot.Decoder() {
+        return new Snapshot<>(missed == Lists.NONE ? plainDecoder : decoderWith(missed), object, view);
+    }
+
+    private Snapshot.Decoder decoderWith(Lists missed) {
+        return new Snapshot.Decoder() {
             @Override
             public <V> V decode(View found, Class<V> expected) {
                 return Schema.this.decode(found, missed, expected);
             }
         };
-        return new Snapshot<>(decoder, object, view);
     }
 
     /** None, for an object of a type that is not declared here. */

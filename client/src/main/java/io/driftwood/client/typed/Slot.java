@@ -11,6 +11,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Slot(RecordShape.Member member, Kind kind, int refField, int longField, int bytesField, Class<?> target) {
     private static final byte[] NO_BYTES = {};
+    private static final Map<Class<?>, String> OWN_READERS =
+            Map.of(long.class, "readLong", int.class, "readInt", Handle.class, "readHandle");
 
     /** Where a value's fields are put. */
     interface Sink {
@@ -64,7 +67,7 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
 
     void store(@Nullable Object value, Sink sink) {
         switch (kind) {
-            case REFERENCE -> sink.setRef(refField, toRef(value));
+            case REFERENCE -> storeReference(value, sink);
             case NUMBER -> sink.setLong(longField, toLong(value));
             case STRING, BYTES, VALUE -> sink.setBytes(bytesField, toBytes(value));
             case HANDLE_LIST -> storeList(handlesOf(value), sink);
@@ -234,28 +237,47 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         return bytesField < view.bytesCount() ? view.getBytes(bytesField) : NO_BYTES;
     }
 
-    /** {@code (View, Lists) -> its Java type}. The commonest primitive is not boxed on the way. */
+    /**
+     * {@code (View, Lists) -> its Java type}. The commonest types have small methods of their own, which box nothing, and which the JIT
+     * can inline.
+     */
     MethodHandle reader() throws ReflectiveOperationException {
         MethodHandles.Lookup lookup = MethodHandles.lookup();
-        MethodHandle read = member.javaType() == long.class
+        Class<?> type = member.javaType();
+        String own = OWN_READERS.get(type);
+        MethodHandle read = own != null
                 ? MethodHandles.dropArguments(
-                        lookup.bind(this, "readLong", MethodType.methodType(long.class, View.class)), 1, Lists.class)
+                        lookup.bind(this, own, MethodType.methodType(type, View.class)), 1, Lists.class)
                 : lookup.bind(this, "read", MethodType.methodType(Object.class, View.class, Lists.class));
-        return read.asType(read.type().changeReturnType(member.javaType()));
+        return read.asType(read.type().changeReturnType(type));
+    }
+
+    int readInt(View view) {
+        long value = readLong(view);
+        // The general way explains one that does not fit.
+        return value == (int) value ? (int) value : (Integer) Objects.requireNonNull(read(view, Lists.NONE));
+    }
+
+    @Nullable
+    Handle<?> readHandle(View view) {
+        return refField < view.refCount() ? Handle.ofNullable(target, view.getRef(refField)) : null;
     }
 
     void storeLong(long value, Sink sink) {
         sink.setLong(longField, value);
     }
 
+    void storeReference(@Nullable Object value, Sink sink) {
+        sink.setRef(refField, toRef(value));
+    }
+
     /** {@code (record, Sink) -> void} */
     MethodHandle storer() throws ReflectiveOperationException {
-        Class<?> taken = member.javaType() == long.class ? long.class : Object.class;
-        MethodHandle store = MethodHandles.lookup()
-                .bind(
-                        this,
-                        taken == long.class ? "storeLong" : "store",
-                        MethodType.methodType(void.class, taken, Sink.class));
+        boolean isWhole = member.javaType() == long.class || member.javaType() == int.class;
+        Class<?> taken = isWhole ? long.class : Object.class;
+        String method = isWhole ? "storeLong" : kind == Kind.REFERENCE ? "storeReference" : "store";
+        MethodHandle store =
+                MethodHandles.lookup().bind(this, method, MethodType.methodType(void.class, taken, Sink.class));
         return MethodHandles.filterArguments(
                 store, 0, member.getter().asType(MethodType.methodType(taken, Object.class)));
     }

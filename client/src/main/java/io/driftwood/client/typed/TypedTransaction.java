@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
+import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
@@ -10,6 +11,7 @@ import io.driftwood.client.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -80,11 +82,17 @@ public final class TypedTransaction implements Context {
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */
     public <T extends Record> Handle<T> create(T value) {
-        return Handle.of(typeOf(value), tx.create(schema.encode(value)));
+        return Handle.of(typeOf(value), make(value, null));
     }
 
     public <T extends Record> Handle<T> create(T value, Place place) {
-        return Handle.of(typeOf(value), tx.create(place, schema.encode(value)));
+        return Handle.of(typeOf(value), make(value, Objects.requireNonNull(place)));
+    }
+
+    private Ref make(Record value, @Nullable Place place) {
+        ImageBuilder image = schema.imageOf(value);
+        if (image != null) return tx.createBy(place, image);
+        return place == null ? tx.create(schema.encode(value)) : tx.create(place, schema.encode(value));
     }
 
     /**
@@ -122,7 +130,9 @@ public final class TypedTransaction implements Context {
     }
 
     public <T extends Record> void define(Handle<T> declared, T value) {
-        tx.define(declared.ref(), schema.encode(value));
+        ImageBuilder image = schema.imageOf(value);
+        if (image != null) tx.defineBy(declared.ref(), image);
+        else tx.define(declared.ref(), schema.encode(value));
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {

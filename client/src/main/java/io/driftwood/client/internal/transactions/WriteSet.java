@@ -1,6 +1,5 @@
-package io.driftwood.client;
+package io.driftwood.client.internal.transactions;
 
-import io.driftwood.client.internal.transactions.Access;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -9,20 +8,20 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What an attempt at a transaction has written to existing objects, channels and named roots, in order. */
-final class WriteSet {
-    final List<Access> all = new ArrayList<>(2);
+public final class WriteSet {
+    public final List<Access> all = new ArrayList<>(2);
 
     /** Where the first so many writes are, by their objects. Most bodies never read after they write, so it is made when needed. */
     private Map<Long, List<Integer>> byObject = Map.of();
 
     private int indexed;
 
-    boolean changes(long object) {
-        return !placesOf(object).isEmpty();
+    public boolean changes(long object) {
+        return !all.isEmpty() && !placesOf(object).isEmpty();
     }
 
     /** Those to an object's fields, among the first so many. */
-    List<Access> to(long object, int count) {
+    public List<Access> to(long object, int count) {
         return placesOf(object).stream().filter(at -> at < count).map(all::get).toList();
     }
 
@@ -37,7 +36,7 @@ final class WriteSet {
         return byObject.getOrDefault(object, List.of());
     }
 
-    Access.@Nullable SetRoot latestToRoot(byte[] name) {
+    public Access.@Nullable SetRoot latestToRoot(byte[] name) {
         for (int i = all.size() - 1; i >= 0; i--)
             if (all.get(i) instanceof Access.SetRoot set && Arrays.equals(set.name(), name)) return set;
         return null;

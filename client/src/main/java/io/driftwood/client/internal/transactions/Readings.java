@@ -1,0 +1,72 @@
+package io.driftwood.client.internal.transactions;
+
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an attempt has read, and so must still be so when it commits.
+ *
+ * @param <V> what the caller keeps of an object that it has read whole
+ */
+public final class Readings<V> {
+    public final List<Access> guards = new ArrayList<>(2);
+
+    // The latest reading of each mutable object. Most attempts read one, and need no map.
+    private long firstObject = Refs.NULL;
+    private @Nullable V first;
+    private @Nullable Map<Long, V> others;
+
+    /** The one reply that all the readings came in, unless they span instants. */
+    private byte @Nullable [] reply;
+
+    private boolean spansInstants;
+
+    public @Nullable V latest(long object) {
+        if (object == firstObject) return first;
+        return others == null ? null : others.get(object);
+    }
+
+    /** Returns the one before. */
+    public @Nullable V setLatest(long object, V reading) {
+        V earlier = latest(object);
+        if (first == null || object == firstObject) {
+            firstObject = object;
+            first = reading;
+        } else {
+            if (others == null) others = new HashMap<>();
+            others.put(object, reading);
+        }
+        return earlier;
+    }
+
+    /** @param cameIn stands for the reply, by its identity */
+    public void add(Access guard, byte[] cameIn) {
+        guards.add(guard);
+        spansInstants |= reply != null && reply != cameIn;
+        reply = cameIn;
+    }
+
+    /** The attempt has learnt something at an instant of its own, such as a shard's objection. */
+    public void noteLaterInstant() {
+        spansInstants |= reply != null;
+    }
+
+    /** For guards that no reply has shown to hold. */
+    public void addUnproven(List<Access> more) {
+        spansInstants |= guards.addAll(more);
+    }
+
+    /** For an attempt that changes nothing. X8: null if all came in one reply, since that was at one instant. */
+    public @Nullable ChangeSet toValidate() {
+        if (!spansInstants) return null;
+        // A wrong type, which may be what has failed, would be reported before a stale reading.
+        List<Access> values = guards.stream()
+                .filter(read -> !(read instanceof Access.ExpectType))
+                .toList();
+        return new ChangeSet(values, List.of(), NewObjects.NONE);
+    }
+}
