@@ -479,6 +479,10 @@ public final class Committer {
             /** X6: if it may have run, only the home shard can say what the participants are to do. */
             @Override
             protected void onFailure(CallFailure failure) {
+                // X1. Its only request had no effect. Blanks that were let go would be garbage, and bring the next
+                // cycle sooner.
+                if (failure.kind() == Kind.CONFLICT && !failure.mayHaveRun() && firstRound.isEmpty())
+                    for (int name = blanks.length - 1; name >= 0; name--) giveBack(name);
                 if (failure.mayHaveRun() && !changes.onlyReads()) caller.failed(failure);
                 else failed(failure);
             }

@@ -1,0 +1,151 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.FIRST_BLANK;
+import static io.driftwood.client.Stage.failure;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.ok;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.CommitWriter;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** X1: how a commit gets the references of its new objects, and what it sends. */
+class BlanksTest {
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final Ref a = stage.lend(scope, id(1, 1));
+
+    /** Points a at a new object of shard 2. */
+    private CompletableFuture<Ref> link(int bytes) {
+        return scope.async().transactOnce(tx -> {
+            Ref made = tx.create(Place.onShard(2), Draft.of().bytes(new byte[bytes]));
+            tx.setRef(a, 0, made);
+            return completedFuture(made);
+        });
+    }
+
+    private void answer(int shard, Writer outcome) {
+        Sent write = stage.one(MessageType.WRITE);
+        assertEquals(shard, write.group());
+        stage.reply(write, outcome);
+    }
+
+    @Test
+    void editsAscendByTargetAndPutsByBlankWithNoNamesLeft() {
+        Ref b = stage.lend(scope, id(1, 2));
+        var unused = scope.async().transactOnce(tx -> {
+            Ref far = tx.declare(Place.onShard(2));
+            Ref near = tx.create(Draft.of().refs(far));
+            tx.define(far, Draft.of().refs(near));
+            tx.setLong(b, 0, 2);
+            tx.setRef(a, 0, far);
+            tx.setLong(b, 0, 1);
+            return completedFuture(true);
+        });
+        int granted = stage.grantBlanks();
+        long near = id(1, FIRST_BLANK);
+        long far = id(2, FIRST_BLANK + granted / 2);
+        Writer expected = new Writer();
+        CommitWriter.commit(expected, false);
+        CommitWriter.setRef(expected, a.id(), 0, far);
+        CommitWriter.setLong(expected, b.id(), 0, 2);
+        CommitWriter.setLong(expected, b.id(), 0, 1);
+        CommitWriter.beginPuts(expected);
+        CommitWriter.put(expected, near).i64(ObjectLayout.header(0, 1, 0, 0)).i64(far);
+        CommitWriter.put(expected, far).i64(ObjectLayout.header(0, 1, 0, 0)).i64(near);
+        assertArrayEquals(
+                expected.toArray(), stage.one(MessageType.WRITE).requests().get(0));
+    }
+
+    @Test
+    void anObjectThatHasComeBackToItsShardIsSortedByWhereItIsNow() {
+        Ref b = stage.lend(scope, id(1, 2));
+        var unused = scope.async().transactOnce(tx -> {
+            tx.setLong(a, 0, 1);
+            tx.setLong(b, 0, 2);
+            return completedFuture(true);
+        });
+        answer(1, outcome(Outcome.MOVED, a.id(), id(1, 3)));
+        Writer expected = new Writer();
+        CommitWriter.commit(expected, false);
+        CommitWriter.setLong(expected, b.id(), 0, 2);
+        CommitWriter.setLong(expected, id(1, 3), 0, 1);
+        assertArrayEquals(
+                expected.toArray(), stage.one(MessageType.WRITE).requests().get(0));
+    }
+
+    @Test
+    void theBlankOfACommitThatLostInOneWriteIsUsedAgain() {
+        var lost = link(8);
+        stage.grantBlanks();
+        answer(1, outcome(Outcome.CONFLICT));
+        failure(ConflictException.class, lost);
+        var won = link(8);
+        answer(1, ok());
+        assertEquals(id(2, FIRST_BLANK), result(won).id());
+    }
+
+    @Test
+    void aBlankThatAFirstRoundHasFilledIsNeverUsedAgain() {
+        var lost = link(1000);
+        stage.grantBlanks();
+        answer(2, ok());
+        answer(1, outcome(Outcome.CONFLICT));
+        failure(ConflictException.class, lost);
+        var won = link(1000);
+        answer(2, ok());
+        answer(1, ok());
+        assertEquals(id(2, FIRST_BLANK + 1), result(won).id());
+    }
+
+    @Test
+    void aSlightlyLargerCellSparesAWaitButAMuchLargerOneIsNotWasted() {
+        var unused = link(100);
+        stage.grantBlanks();
+        answer(1, ok());
+        unused = link(90);
+        assertTrue(stage.take(MessageType.WRITE).stream().anyMatch(write -> write.group() == 1));
+        unused = link(8);
+        assertTrue(stage.one(MessageType.WRITE).requests().stream().allMatch(Stage::isLease));
+    }
+
+    @Test
+    void aCommitWhoseBlanksNeverComeIsRefusedAndNeverSent() {
+        var late = link(8);
+        Sent lease = stage.one(MessageType.WRITE);
+        stage.pass(6000);
+        assertFalse(failure(RefusedException.class, late).mayHaveTakenEffect());
+        stage.take(MessageType.WRITE);
+        stage.reply(lease, lease.requests().stream().map(stage::grant).toArray(Writer[]::new));
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void itWaitsHalfOfItsTimeForAFullShard() {
+        var waiting = link(8);
+        int ms = 0;
+        for (; !waiting.isDone(); ms++, stage.pass(1)) {
+            for (Sent write : stage.take(MessageType.WRITE)) {
+                List<byte[]> leases = write.requests();
+                stage.reply(
+                        write,
+                        leases.stream().map(lease -> outcome(Outcome.HEAP_FULL)).toArray(Writer[]::new));
+            }
+        }
+        failure(HeapFullException.class, waiting);
+        assertTrue(ms >= 2500 && ms < 2700, "it waited " + ms + " ms");
+    }
+}
