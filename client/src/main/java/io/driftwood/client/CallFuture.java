@@ -71,12 +71,17 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         return waiting.isSettled || waiting.isDone();
     }
 
-    /** As {@link #thenApply}, but a failure gains no stack trace, which would cost more than all the rest of a refusal. */
+    /** As {@link #thenApply}, but a failure is {@link #passedOn}. */
     <U extends @Nullable Object> CompletableFuture<U> thenQuietly(Function<T, U> next) {
         return handle((value, failure) -> {
-            if (failure != null) throw new Wrapped(failure);
+            if (failure != null) throw passedOn(failure);
             return next.apply(value);
         });
+    }
+
+    /** A failure as a dependent future has it, but with no stack trace, which would cost more than all the rest of a refusal. */
+    static CompletionException passedOn(Throwable failure) {
+        return new Wrapped(failure);
     }
 
     private static final class Wrapped extends CompletionException {

@@ -3,6 +3,8 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.ShardTerm;
+import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -36,6 +38,10 @@ final class PathRead implements Runnable {
     /** The one that the start's own fields came in. */
     byte[] firstReply = ClientCall.NO_BYTES;
 
+    /** X11: who gave that reply, if it may be stale. */
+    @Nullable
+    ShardTerm unconfirmed;
+
     PathRead(HandleOwner owner, Ref start, int field, ReadPath path, long deadlineNs) {
         this.owner = owner;
         this.program = owner.engine.program;
@@ -53,10 +59,20 @@ final class PathRead implements Runnable {
         first = new FromEntry(key, path);
     }
 
+    /** X11. The later stretches are confirmed as usual, but most of them are immutable. */
+    void allowStale() {
+        first.allowStale();
+    }
+
     Lookup lookup(@Nullable View view) {
         FromEntry entry = (FromEntry) first;
         Ref value = entry.value == Refs.NULL ? null : owner.handle(entry.value);
         return new Lookup(owner.handle(start.id), entry.tag, entry.entries, value, view);
+    }
+
+    Access entryAsRead(byte[] key) {
+        FromEntry entry = (FromEntry) first;
+        return new Access.ExpectEntry(start.id, entry.tag, key, entry.value);
     }
 
     private void setRoot(View view) {
@@ -147,6 +163,7 @@ final class PathRead implements Runnable {
             if (promise.hasGivenUp()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             if (this == first) firstReply = reply;
+            if (mayBeStale()) unconfirmed = answeredBy();
             owner.answered();
             read(in.wrap(reply, 0, reply.length));
             if (--unanswered == 0) promise.done(root);

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.NewObjects;
-import io.driftwood.client.internal.transactions.Readings;
 import io.driftwood.client.internal.transactions.WriteSet;
 import io.driftwood.client.internal.watches.ReadSet;
-import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
@@ -37,7 +35,9 @@ public final class Transaction {
     private final HandleOwner owner;
     private final Engine engine;
     private final TransactionLeases leases;
-    private final Readings<View> readings = new Readings<>();
+    /** Once the attempt has ended, its runner may look at them. */
+    final AttemptReads readings;
+
     private final WriteSet writes = new WriteSet();
     private final Workspace workspace;
 
@@ -51,13 +51,13 @@ public final class Transaction {
     private boolean isFlushed;
     private boolean expectsTypes;
     private boolean mayOnlyRead;
-    private boolean ended;
 
-    Transaction(HandleOwner owner, TransactionLeases leases) {
+    Transaction(HandleOwner owner, TransactionLeases leases, boolean allowsStale) {
         this.owner = owner;
         this.engine = owner.engine;
         this.leases = leases;
         workspace = new Workspace(owner);
+        readings = new AttemptReads(this, owner, leases::deadlineNs, allowsStale);
     }
 
     public View read(Ref object) {
@@ -72,7 +72,7 @@ public final class Transaction {
     /** For reads that should overlap, and for the body of an asynchronous transaction. */
     public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
-        if (writes.all.isEmpty() && !isNew(object)) return readCommitted(object, path);
+        if (writes.all.isEmpty() && !isNew(object)) return readings.read(object, path);
         return new Changes(Integer.MAX_VALUE, workspace.created).readAsync(object, path);
     }
 
@@ -103,13 +103,6 @@ public final class Transaction {
         return calls;
     }
 
-    private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
-        engine.checkOwns(object);
-        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, leases.deadlineNs());
-        engine.start(CallListener.Kind.READ, read, read.promise);
-        return read.promise.thenQuietly(this::noteReadings);
-    }
-
     /**
      * Reads what one field points to, and a path from there, or gives null. Only that field of the object has to stay as it
      * is, so this suits a large table.
@@ -119,21 +112,13 @@ public final class Transaction {
         if (isNew(object) || writes.changes(id))
             return readAsync(object, ReadPath.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.all.isEmpty();
-        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, leases.deadlineNs());
-        engine.start(CallListener.Kind.READ, read, read.promise);
-        CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
+        CompletableFuture<@Nullable View> found = readings.follow(object, field, isUnchanged ? path : ReadPath.NONE);
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
     }
 
     private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, ReadPath path) {
         if (object == null) return CompletableFuture.completedFuture(null);
         return readAsync(object, path).thenApply(view -> view);
-    }
-
-    private synchronized @Nullable View noteField(long object, int field, PathRead read, @Nullable View tree) {
-        if (ended) return tree;
-        readings.add(new Access.ExpectRef(object, field, tree == null ? Refs.NULL : tree.id()), read.firstReply);
-        return tree == null ? null : noteReadings(tree);
     }
 
     /** As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. */
@@ -143,12 +128,8 @@ public final class Transaction {
         if (isNew(table) || writes.changes(table.id)) {
             found = readAsync(table, ReadPath.NONE).thenApply(view -> lookUpIn(view, key));
         } else {
-            engine.checkOwns(table);
-            byte[] copy = key.clone();
             boolean isUnchanged = writes.all.isEmpty();
-            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, leases.deadlineNs());
-            engine.start(CallListener.Kind.READ, read, read.promise);
-            found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
+            found = readings.lookUp(table, key.clone(), isUnchanged ? path : null);
             if (isUnchanged) return found;
         }
         if (path == null) return found;
@@ -160,28 +141,6 @@ public final class Transaction {
         int entry = Images.search(table.image(), key);
         Ref value = entry < 0 ? null : table.getRef(entry);
         return new Lookup(table.ref(), table.getLong(TableLayout.TAG), table.refCount(), value, null);
-    }
-
-    private synchronized Lookup noteEntry(byte[] key, PathRead read, Lookup entry) {
-        if (ended) return entry;
-        readings.add(new Access.ExpectEntry(entry.table().id, entry.tag(), key, idOf(entry.value())), read.firstReply);
-        if (entry.view() != null) noteReadings(entry.view());
-        return entry;
-    }
-
-    private synchronized View noteReadings(View tree) {
-        if (!ended) tree.forEach(this::noteReading);
-        return tree;
-    }
-
-    private void noteReading(View view) {
-        if (view.isImmutable()) return;
-        if (view.type() == ObjectLayout.CHANNEL) throw new BadArgumentException("a transaction cannot read a channel");
-        View earlier = readings.setLatest(view.id(), view);
-        // If the two differ then both are expected, and the commit fails as it should.
-        if (earlier != null && earlier.hasImageOf(view)) return;
-        Access.ExpectImage reading = view.expectation();
-        readings.add(reading, reading.bytes());
     }
 
     /** The first so many writes, and the new objects as they then were. */
@@ -197,7 +156,7 @@ public final class Transaction {
         CompletableFuture<View> readAsync(Ref object, ReadPath path) {
             synchronized (Transaction.this) {
                 checkRunning();
-                if (writeCount == 0 && !isNew(object)) return readCommitted(object, path);
+                if (writeCount == 0 && !isNew(object)) return readings.read(object, path);
                 return new OwnChanges(this, idOf(object), path).read();
             }
         }
@@ -212,7 +171,7 @@ public final class Transaction {
         public CompletableFuture<View> read(long id, ReadPath path) {
             synchronized (Transaction.this) {
                 workspace.keepBorrowed();
-                return readCommitted(owner.handle(id), path);
+                return readings.read(owner.handle(id), path);
             }
         }
 
@@ -375,7 +334,7 @@ public final class Transaction {
     }
 
     private synchronized @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
-        if (ended) return value;
+        if (readings.hasEnded) return value;
         readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
         return value;
     }
@@ -445,7 +404,7 @@ public final class Transaction {
      * deadline, so cancel it if you lose interest. This is what a {@link Watch} is made of, for programs that cannot block.
      */
     public synchronized CompletableFuture<Void> untilChanged() {
-        if (!ended) throw new BadArgumentException("a transaction's body cannot wait for a change");
+        if (!readings.hasEnded) throw new BadArgumentException("a transaction's body cannot wait for a change");
         ReadSet readSet = ReadSet.of(readings.guards);
         CallFuture<Void> changed = new CallFuture<>();
         engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
@@ -456,6 +415,7 @@ public final class Transaction {
 
     synchronized void forbidChanges() {
         mayOnlyRead = true;
+        readings.allowsStale = false;
     }
 
     /** Until the deadline. It may be negative. */
@@ -488,15 +448,21 @@ public final class Transaction {
     }
 
     private void checkRunning() {
-        if (ended) throw new ClosedException("a transaction was used after its body had ended", false);
+        if (readings.hasEnded) throw new ClosedException("a transaction was used after its body had ended", false);
     }
 
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
     synchronized @Nullable ChangeSet end(boolean keepsChanges) {
+        ChangeSet changes = gatherChanges(keepsChanges);
+        if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
+        return changes;
+    }
+
+    private @Nullable ChangeSet gatherChanges(boolean keepsChanges) {
         // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
-        if (ended) readings.noteLaterInstant();
-        boolean acknowledges = !ended && keepsChanges;
-        ended = true;
+        if (readings.hasEnded) readings.noteLaterInstant();
+        boolean acknowledges = !readings.hasEnded && keepsChanges;
+        readings.hasEnded = true;
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
         else if (received != null) readings.addUnproven(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || workspace.created.count() > 0)) {
@@ -507,7 +473,7 @@ public final class Transaction {
             return new ChangeSet(readings.guards, writes.all, workspace.created);
         }
         if (keepsChanges && expectsTypes) return new ChangeSet(readings.guards, List.of(), NewObjects.NONE);
-        return readings.toValidate();
+        return readings.spanInstants() ? readings.validation() : null;
     }
 
     synchronized boolean changesRoots() {

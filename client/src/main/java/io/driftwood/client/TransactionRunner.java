@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     /** The loop that commits, and has the contender. It becomes the first once an attempt has sent or acknowledged a message. */
     private Engine committing;
+
+    /** X11: a later attempt checks its terms, since a stale answer may be why the first has lost. */
+    private boolean isFirstAttempt = true;
 
     private long attemptStartNs;
     /** What the latest attempt tried to commit. */
@@ -176,6 +180,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         seeksRoom = false;
         attemptStartNs = nowNs();
         Attempt attempt = new Attempt(outcome);
+        isFirstAttempt = false;
         try {
             scope.checkOpen();
             var unused = body.apply(attempt.tx).whenComplete(attempt::bodyEnded);
@@ -186,7 +191,8 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private final class Attempt {
         private final HandleOwner owner = scope.forAttempt();
-        private final Transaction tx = new Transaction(owner, leases);
+        private final Transaction tx =
+                new Transaction(owner, leases, isFirstAttempt && engine.program.forecast.expectsValidation());
         private final CompletableFuture<T> outcome;
 
         Attempt(CompletableFuture<T> outcome) {
@@ -210,8 +216,26 @@ final class TransactionRunner<T extends @Nullable Object> {
             // X8. A body that saw objects of different instants may throw anything, so that counts only if they
             // validate.
             if (isFailureOfACall(thrown)) settle(outcome, value, thrown);
-            else if (changes == null) settleReadings(value, thrown);
-            else commitUnderRoots(changes, failure -> committed(changes, value, thrown, failure));
+            else if (changes == null) confirmReadings(value, thrown);
+            else commitAndSettle(changes, value, thrown);
+        }
+
+        private void commitAndSettle(ChangeSet changes, @Nullable T value, @Nullable Throwable thrown) {
+            commitUnderRoots(changes, failure -> committed(changes, value, thrown, failure));
+        }
+
+        /** X11. They are of one instant, but that may be from before the transaction began, if their leader had been deposed. */
+        private void confirmReadings(@Nullable T value, @Nullable Throwable thrown) {
+            ShardTerm unconfirmed = tx.readings.unconfirmed();
+            if (unconfirmed == null) {
+                settleReadings(value, thrown);
+                return;
+            }
+            tx.readings.confirm(unconfirmed).whenDone((stillLeads, failure) -> {
+                if (failure != null) settle(outcome, null, failure);
+                else if (stillLeads) settleReadings(value, thrown);
+                else commitAndSettle(tx.readings.validation(), value, thrown);
+            });
         }
 
         /** B9. What it has read, and so whatever it throws, counts only if its collections are still there. */

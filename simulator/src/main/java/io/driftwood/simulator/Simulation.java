@@ -16,6 +16,7 @@ import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
 import io.driftwood.simulator.founding.FoundingScene;
 import io.driftwood.simulator.workload.SimulatedProgram;
+import io.driftwood.simulator.workload.StaleAttemptScenario;
 import io.driftwood.simulator.workload.StaleReadScenario;
 import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.NetworkProfile;
@@ -122,7 +123,10 @@ public final class Simulation {
         if (plan.faults().contains(FaultKind.PROGRAM_COORDINATOR_CUT))
             halfCut(FaultKind.PROGRAM_COORDINATOR_CUT, "the coordinator");
         if (plan.faults().contains(FaultKind.LINK_CUT)) cutOneLink();
-        if (plan.faults().contains(FaultKind.DEPOSED_LEADER)) readFromDeposedLeader();
+        if (plan.faults().contains(FaultKind.DEPOSED_LEADER)) {
+            readFromDeposedLeader();
+            transactAtDeposedLeader();
+        }
         ReclamationCheck underLoad = collectUnderLoad("cycles do not complete under load");
         audit();
         underLoad.judge(Set.of());
@@ -261,6 +265,20 @@ public final class Simulation {
         }
         heal();
         staleRead.close();
+    }
+
+    /** X11. */
+    private void transactAtDeposedLeader() {
+        if (world.violation() != null) return;
+        StaleAttemptScenario scenario = workload.staleAttemptScenario();
+        int shard = scenario.prepare();
+        if (shard != 0) {
+            injector.depose(shard, scenario.reader());
+            scenario.write();
+            scenario.read();
+        }
+        heal();
+        scenario.close();
     }
 
     private ReclamationCheck collectUnderLoad(String complaint) {

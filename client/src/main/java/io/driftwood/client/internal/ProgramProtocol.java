@@ -28,6 +28,7 @@ import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.transactions.CommitForecast;
 import io.driftwood.client.internal.transactions.Committer;
 import io.driftwood.client.internal.transactions.Contention;
 import io.driftwood.client.internal.transactions.Contention.Contender;
@@ -74,6 +75,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every method must be called on the loop, and none from inside a callback of {@link Caller}.
  */
 public final class ProgramProtocol implements Actor {
+    /** Any thread may use it. */
+    public final CommitForecast forecast = new CommitForecast();
+
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
     private final ProgramRouter router;
@@ -449,7 +453,7 @@ public final class ProgramProtocol implements Actor {
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
         if (type.isReply()) encoder.seen.saw(session.shard, header.read(in).committed());
         switch (type) {
-            case REPLY -> session.replied(from, reply.read(in), in);
+            case REPLY -> session.replied(from, header, reply.read(in), in);
             case PROVISIONAL_REPLY -> session.repliedProvisionally(from, header, provisionalReply.read(in), in);
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));

@@ -47,12 +47,7 @@ public final class StaleReadScenario {
     }
 
     private void step(SimulatedProgram program, Kind kind) {
-        boolean[] begun = {false};
-        program.process().schedule(0, () -> {
-            registers.playSpare(program, kind);
-            begun[0] = true;
-        });
-        workload.world.runUntil(() -> begun[0] && program.calls() == 0, SECOND);
+        workload.runUntilIdle(program, () -> registers.playSpare(program, kind));
     }
 
     public void close() {

@@ -123,6 +123,20 @@ public final class Workload implements ExternalRoots {
         return new StaleReadScenario(this, registers);
     }
 
+    public StaleAttemptScenario staleAttemptScenario() {
+        return new StaleAttemptScenario(this, fixtures);
+    }
+
+    /** Has a program make some calls, and runs the world until they have ended, or for a second. */
+    void runUntilIdle(SimulatedProgram program, Runnable calls) {
+        boolean[] begun = {false};
+        program.process().schedule(0, () -> {
+            calls.run();
+            begun[0] = true;
+        });
+        world.runUntil(() -> begun[0] && program.calls() == 0, World.SECOND);
+    }
+
     private void burstAtReports(FrameInFlight frame) {
         CallPacer pacer = frame.type() == MessageType.ROOTS ? pacers.get(frame.to()) : null;
         if (pacer != null && random.chance(50)) pacer.burst();

@@ -85,6 +85,7 @@ public final class RootReport implements RootTable.Scanner {
         for (ShardReport part : parts.all()) {
             part.clear();
             ShardSession session = part.session;
+            session.readQuorum.reportBegan();
             for (RequestFrame frame : session.frames()) {
                 // Q2: frames at an absent shard are not waited for. The scan still finds the references in them.
                 frame.inReport = present.get(session.shard);

@@ -17,9 +17,9 @@ import java.util.function.IntPredicate;
  * term. If both were still in the leader's term after the read was sent, no later leader can have been elected before
  * it was.
  *
- * <p>Only {@link #confirm} bears on safety. The rest chooses whom to ask, and a wrong choice costs a second sending.
+ * <p>Only {@link #confirm} and {@link #accept} bear on safety. The rest chooses whom to ask, and a wrong choice costs a second sending.
  */
-final class ClientReadQuorum {
+public final class ClientReadQuorum {
     private static final long MIN_PATIENCE_NS = 4 * MS;
     private static final long MIN_HEDGE_NS = MS / 2;
     private static final long RETRY_NS = 100 * MS;
@@ -33,6 +33,11 @@ final class ClientReadQuorum {
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private final List<Member> members = new ArrayList<>(3);
     private int[] nodes = {};
+
+    private long highestAsked;
+
+    /** Any check of this number or a higher one was asked for after the program's latest report of its roots began. */
+    private long firstSinceReport = 1;
 
     /** What a leader says of itself in a provisional reply. */
     record Claim(long term, long[] quorumPeers) {}
@@ -77,6 +82,33 @@ final class ClientReadQuorum {
         for (int i = 0; i < members.size(); i++)
             if (members.get(i).number >= number && members.get(i).supports(claim)) return true;
         return false;
+    }
+
+    /** G2. */
+    public void reportBegan() {
+        firstSinceReport = highestAsked + 1;
+    }
+
+    /** Whether a provisional reply can be taken now. */
+    boolean accept(RequestFrame frame, Claim claim) {
+        frame.answeredBy = new ShardTerm(shard, claim.term);
+        if (confirm(frame.number, claim)) return true;
+        frame.isUnconfirmed = frame.mayBeStale() && hasLedSinceReport(claim);
+        return frame.isUnconfirmed;
+    }
+
+    /**
+     * X11: whether the references in this leader's replies are safe to hold, even if it has been deposed. If it still led after the
+     * latest report began, then all that it shows was reachable after that cycle's barriers were on. So that cycle keeps it, and a
+     * later one needs another report. To the collector, such a reply is one that was slow to arrive.
+     */
+    private boolean hasLedSinceReport(Claim claim) {
+        return confirm(firstSinceReport, claim);
+    }
+
+    /** As {@link #ask}, unless the reply is likely to be {@link #accept accepted} without a check. */
+    boolean askIfNeeded(RequestFrame frame, Link leader) {
+        return (frame.mayBeStale() && hasLedSinceReport(latest)) || ask(frame.number, leader);
     }
 
     /**
@@ -141,6 +173,7 @@ final class ClientReadQuorum {
     private void ask(Member member, long number) {
         if (member.number == member.asked) member.waitingSinceNs = loop.now();
         member.asked = number;
+        highestAsked = Math.max(highestAsked, number);
         member.askedNs = loop.now();
         member.link.send(encoder.frame(shard, termCheck.set(number)));
     }

@@ -325,7 +325,8 @@ public final class Dispatcher implements OutcomeHandler {
                 end(request, true);
             } else {
                 request.sent = false;
-                turnedDown(request, shard, outcome, in);
+                // X11: no commit would validate a refusal, and a deposed leader may never have heard of the object.
+                turnedDown(request, shard, request.mayBeStale() ? Outcome.UNCONFIRMED : outcome, in);
             }
         } catch (MalformedException e) {
             fail(request, new CallFailure(Kind.BROKEN, "shard " + shard + " gave a bad reply: " + e.getMessage()));
@@ -358,6 +359,7 @@ public final class Dispatcher implements OutcomeHandler {
             }
             case UNCONFIRMED -> {
                 request.expectsImmutable = false;
+                request.mayBeStale = false;
                 redirect(request, shard);
             }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");

@@ -10,6 +10,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public abstract class Request {
     boolean writes;
     /** I2: it goes unconfirmed, until a shard says that it can't. */
     boolean expectsImmutable;
+
+    /** X11: a deposed leader's answer will do. It is cleared if the answer has been confirmed after all. */
+    boolean mayBeStale;
+
+    private @Nullable ShardTerm answeredBy;
 
     long startNs;
     /** When its latest try joined a session's queue. */
@@ -193,6 +199,26 @@ public abstract class Request {
     /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */
     public final void expectImmutable() {
         expectsImmutable = true;
+    }
+
+    /** X11: for a read whose sender will find out afterwards whether the answer was up to date. */
+    public final void allowStale() {
+        mayBeStale = true;
+    }
+
+    /** In {@link #onReply}: whether the answer may be a deposed leader's. */
+    protected final boolean mayBeStale() {
+        return mayBeStale && !expectsImmutable;
+    }
+
+    /** In {@link #onReply}, unless the read expected only immutable objects. */
+    protected final ShardTerm answeredBy() {
+        return Objects.requireNonNull(answeredBy);
+    }
+
+    final void answeredBy(@Nullable ShardTerm leader, boolean isUnconfirmed) {
+        answeredBy = leader;
+        mayBeStale &= isUnconfirmed;
     }
 
     public final void op(Op op) {

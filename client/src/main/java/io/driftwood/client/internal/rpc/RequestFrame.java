@@ -38,6 +38,13 @@ public final class RequestFrame {
     @Nullable
     Provisional provisional;
 
+    /** Whose reply it has. */
+    @Nullable
+    ShardTerm answeredBy;
+
+    /** X11: its reply has been taken with no term check of its own. */
+    boolean isUnconfirmed;
+
     record Provisional(ClientReadQuorum.Claim claim, Reader results) {}
 
     /** It was outstanding when the current report of roots began, and that waits for it (G2). */
@@ -49,6 +56,12 @@ public final class RequestFrame {
         this.readsImmutable = readsImmutable;
         this.previous = previous;
         this.requests = new ArrayList<>(capacity);
+    }
+
+    /** X11: whether every one of its reads would take a deposed leader's answer. */
+    boolean mayBeStale() {
+        for (int i = 0; i < requests.size(); i++) if (!requests.get(i).mayBeStale) return false;
+        return true;
     }
 
     public int size() {

@@ -63,7 +63,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
     private final ShardSessions sessions;
-    private final ClientReadQuorum readQuorum;
+    public final ClientReadQuorum readQuorum;
     private final FenceNotice fence;
     private final ReadMessage read = new ReadMessage();
     private final WriteMessage write = new WriteMessage();
@@ -288,7 +288,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private MessageType readType(RequestFrame frame, Link to) {
         if (frame.readsImmutable) return MessageType.IMMUTABLE_READ;
-        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to);
+        boolean isProvisional = frame.sendings == 0 && readQuorum.askIfNeeded(frame, to);
         return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
     }
 
@@ -318,12 +318,13 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     /** @param in at the outcomes */
-    public void replied(Link from, ReplyMessage reply, Reader in) {
+    public void replied(Link from, ReplyHeader header, ReplyMessage reply, Reader in) {
         RequestFrame frame = find(reply.number());
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
             measure(frame);
+            frame.answeredBy = new ShardTerm(shard, header.term());
             // T2: writes are settled in the order that they ran, or a later take could hand over its message first.
             if (frame.writes && frame != firstWrite())
                 frame.earlyReply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
@@ -343,7 +344,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             checkReply(in, frame.requests.size());
             measure(frame);
             readQuorum.claimed(claim);
-            if (readQuorum.confirm(frame.number, claim)) settle(frame, in);
+            if (readQuorum.accept(frame, claim)) settle(frame, in);
             else awaitQuorum(frame, new RequestFrame.Provisional(claim, Reader.of(in.rest())));
         }
         heard(from);
@@ -418,6 +419,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             if (outcome != Outcome.BUSY) served++;
             // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
             if (request.ended) continue;
+            request.answeredBy(frame.answeredBy, frame.isUnconfirmed);
             if (request.trace != null) request.trace.answered(shard, request.queuedNs, frame, outcome, loop.now());
             if (outcome == Outcome.BUSY && served > 0 && !result.hasMore())
                 sessions.handler().crowdedOut(request, shard);

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.transactions;
 
+import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <V> what the caller keeps of an object that it has read whole
  */
-public final class Readings<V> {
+public abstract class Readings<V> {
     public final List<Access> guards = new ArrayList<>(2);
 
     // The latest reading of each mutable object. Most attempts read one, and need no map.
@@ -24,6 +25,11 @@ public final class Readings<V> {
     private byte @Nullable [] reply;
 
     private boolean spansInstants;
+
+    /** X11: the leader that has given replies with no term check, if any has. */
+    private @Nullable ShardTerm unconfirmed;
+
+    private boolean hasSeveralLeaders;
 
     public @Nullable V latest(long object) {
         if (object == firstObject) return first;
@@ -60,9 +66,23 @@ public final class Readings<V> {
         spansInstants |= guards.addAll(more);
     }
 
-    /** For an attempt that changes nothing. X8: null if all came in one reply, since that was at one instant. */
-    public @Nullable ChangeSet toValidate() {
-        if (!spansInstants) return null;
+    public void noteUnconfirmed(ShardTerm leader) {
+        hasSeveralLeaders |= unconfirmed != null && !unconfirmed.equals(leader);
+        unconfirmed = leader;
+    }
+
+    /** X8: whether an attempt that changes nothing must validate them. What came in one reply was all so at one instant. */
+    public boolean spanInstants() {
+        return spansInstants || (hasSeveralLeaders && reply != null);
+    }
+
+    /** X11: the leader that must be confirmed before that one instant counts as the transaction's. Null if there is none. */
+    public @Nullable ShardTerm unconfirmed() {
+        return reply == null ? null : unconfirmed;
+    }
+
+    /** A commit that only checks them. */
+    public ChangeSet validation() {
         // A wrong type, which may be what has failed, would be reported before a stale reading.
         List<Access> values = guards.stream()
                 .filter(read -> !(read instanceof Access.ExpectType))
