@@ -134,6 +134,27 @@ class RootReportTest {
         assertEquals(Set.of(), acknowledgeMarks());
     }
 
+    @Test
+    void aTransactionThatSendsHoldsNoObjectThatALaterOneMakes() {
+        // It takes a blank of the channel's shard for each object, before it knows that one goes elsewhere.
+        var sent = scope.async().transactOnce(tx -> {
+            tx.send(a, Draft.of().refs(tx.create(Place.preferShard(2), Draft.of())));
+            return CompletableFuture.completedFuture(true);
+        });
+        stage.grantBlanks();
+        stage.grantBlanks();
+        answerCommit();
+        assertTrue(result(sent));
+        Scope brief = stage.heap.scope();
+        var later = brief.async()
+                .transactOnce(tx -> CompletableFuture.completedFuture(tx.create(Place.onShard(1), Draft.of())));
+        answerCommit();
+        long made = result(later).id();
+        brief.close();
+        ask(1, OutageBoundary.NONE, 1, 2);
+        assertFalse(acknowledgeMarks().contains(made));
+    }
+
     /** A transaction whose home is shard 1 makes some objects on shard 2, which take blanks. */
     private CompletableFuture<List<Ref>> createAwayFromHome(Scope scope, int count) {
         return scope.async().transactOnce(tx -> {

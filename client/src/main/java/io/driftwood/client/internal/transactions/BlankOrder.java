@@ -52,7 +52,6 @@ abstract class BlankOrder {
         for (int name = 0; name < blanks.length; name++) {
             int shard = shardOf(name);
             if (Refs.shard(blanks[name]) == shard) continue;
-            giveBack(name);
             blanks[name] = pools.take(shard, created.sizeClass(name), rootSet);
             hasAll &= blanks[name] != Refs.NULL;
         }
@@ -60,10 +59,13 @@ abstract class BlankOrder {
         else leaseTheRest();
     }
 
-    /** Only for a blank that no request can have filled or posted. */
-    final void giveBack(int name) {
-        if (blanks[name] != Refs.NULL && !rootSet.isReleased()) pools.giveBack(blanks[name], created.sizeClass(name));
-        blanks[name] = Refs.NULL;
+    /**
+     * Only if no request can have filled or posted them, and the root set is about to be released. It still has them, and would keep
+     * alive the objects that other transactions make of them.
+     */
+    final void giveBack() {
+        if (rootSet.isReleased()) return;
+        for (int name = blanks.length - 1; name >= 0; name--) pools.giveBack(blanks[name], created.sizeClass(name));
     }
 
     private void leaseTheRest() {

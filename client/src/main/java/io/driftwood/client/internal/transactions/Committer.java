@@ -481,8 +481,7 @@ public final class Committer {
             protected void onFailure(CallFailure failure) {
                 // X1. Its only request had no effect. Blanks that were let go would be garbage, and bring the next
                 // cycle sooner.
-                if (failure.kind() == Kind.CONFLICT && !failure.mayHaveRun() && firstRound.isEmpty())
-                    for (int name = blanks.length - 1; name >= 0; name--) giveBack(name);
+                if (failure.kind() == Kind.CONFLICT && !failure.mayHaveRun() && firstRound.isEmpty()) giveBack();
                 if (failure.mayHaveRun() && !changes.onlyReads()) caller.failed(failure);
                 else failed(failure);
             }
