@@ -27,6 +27,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
 | [A commit in two passes](two-passes.md) | Check everything and then apply it, and keep a prepare's effects until its decision | Nothing is undone, and there are no before-images |
+| [Pools of blanks](blank-pools.md) | Every new object takes a leased blank, and a commit that finds none sends a lease of its own | One refill for all could not tell which waiter fits on a full shard |
+| [Reads with no term check](unchecked-reads.md) | A transaction that will write checks a leader's term only once for each report | To the collector a stale reply is then a slow one, so no reference has to be confined |
 | [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Only the shard's half is built |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |

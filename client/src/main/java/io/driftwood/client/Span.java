@@ -27,7 +27,7 @@ public record Span(
         /** A read that needed no confirmation. */
         IMMUTABLE_READ,
         WRITE,
-        /** A commit's wait for references to give its new objects on other shards. */
+        /** A commit's wait for references to give its new objects. */
         BLANKS
     }
 }
