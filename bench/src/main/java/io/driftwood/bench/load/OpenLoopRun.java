@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenLoopRun {
     private static final long SECOND_NS = 1_000_000_000;
-    private static final int MAX_IN_FLIGHT = 1 << 18;
+
+    /** Well under the client's limit on waiting calls, since the pacer's own timer is one, and must never be refused. */
+    private static final int MAX_IN_FLIGHT = 1 << 16;
 
     /**
      * Virtual threads that wait for a carrier are a queue with no bound, which the client cannot see. So a planner has only so
