@@ -14,23 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Incremental tri-colour marking (Dijkstra et al.) of one shard. It follows local edges in slices, and hands remote ones
- * on. Both kinds of collection use one. Its mark stack is bounded and overflows into a bitmap, and it takes grey objects
- * in batches, as in Cher, Hosking and Vijaykumar's buffered prefetch.
+ * on. Both kinds of collection use one.
+ *
+ * <p>It has no mark stack. An object is grey while it is marked and not scanned, and a cursor goes round the slots and takes the
+ * grey ones in batches, like the finger of HotSpot's concurrent collectors. Objects lie in the order of their slots, so memory
+ * is read mostly in order, where a stack would miss the cache and the TLB for nearly every object.
  */
 public final class Tracer {
-    private static final int MAX_STACK = 1 << 14;
-
     /** Objects are fetched this many at a time, so that their cache misses overlap. */
-    private static final int BATCH = 64;
+    private static final int BATCH = 128;
 
     /** An object with more references than this is scanned a piece at a time, from a copy. No table is. */
     private static final int PIECE = TableLayout.MAX_ENTRIES + 1;
 
     /** What it counts as, in objects and references, to take one word of roots. */
     private static final int WORK_PER_WORD = 4;
-
-    /** The search for a batch in the backlog passes over so many slots at most, and counts as a batch's work. */
-    private static final int SEARCH_SLOTS = 1 << 14;
 
     private static final int MAX_IDLE_COPY_BYTES = 16 << 10;
 
@@ -52,10 +50,14 @@ public final class Tracer {
     private final Policy policy;
     private final Bitmap marked = new Bitmap();
 
-    /** Grey objects that are not on the stack: the roots at first, and whatever overflows. None is below the cursor. */
-    private final Bitmap backlog = new Bitmap();
+    /** The black objects. Only a word whose roots have been taken is complete. */
+    private final Bitmap scanned = new Bitmap();
 
-    private int backlogCursor = -1;
+    /** Every word that has a grey object, and perhaps others. */
+    private final WordSet greyWords = new WordSet();
+
+    /** The word at which the search for grey objects goes on, or {@link WordSet#NONE} if there are none. */
+    private int cursor = WordSet.NONE;
 
     /** The words whose roots have been taken, and how many there were to take. Any later one has only new objects. */
     private int takenWords = ALL_TAKEN;
@@ -64,13 +66,11 @@ public final class Tracer {
     private RootProvider.@Nullable PinWalk pins;
     private boolean sawWhite;
 
-    private int[] stack = new int[BATCH];
-    private int depth;
     private final int[] batch = new int[BATCH];
     private final ScanBatch fetched;
 
     /** The references of a batch. Between two batches there are none, so all that is grey is where it can be seen. */
-    private final long[] edges = new long[2 * PIECE];
+    private final long[] edges = new long[4 * PIECE];
 
     private final long[] remoteEdges = new long[edges.length];
     private int edgeCount;
@@ -98,12 +98,12 @@ public final class Tracer {
     public void begin(RootProvider.@Nullable PinWalk roots) {
         pins = roots;
         marked.clearAll();
-        backlog.clearAll();
+        scanned.clearAll();
+        greyWords.reset(heap.words());
         takenWords = 0;
         wordsAtStart = heap.words();
         sawWhite = false;
-        backlogCursor = 0;
-        depth = 0;
+        cursor = 0;
         dropWide();
     }
 
@@ -119,23 +119,22 @@ public final class Tracer {
     /** For objects that have just been allocated. */
     public void markBlack(int word, long bits) {
         marked.setAll(word, bits);
+        scanned.setAll(word, bits);
     }
 
     public boolean hasGrey() {
-        return depth > 0 || isInWide() || backlogCursor >= 0;
+        return cursor != WordSet.NONE || isInWide();
     }
 
     public boolean hasTakenRoots() {
         return takenWords == ALL_TAKEN;
     }
 
-    /** The objects that are black at this instant, by the word. Later tracing does not show in it. */
-    public IntToLongFunction scannedSoFar() {
-        while (depth > 0) postpone(stack[--depth]);
-        Bitmap reached = marked.snapshot();
-        Bitmap grey = backlog.snapshot();
-        if (isInWide()) grey.set(wideSlot);
-        return word -> reached.word(word) & ~grey.word(word);
+    /** The objects that are black at this instant. Later tracing does not show in it. */
+    public Bitmap scannedSoFar() {
+        Bitmap black = scanned.snapshot();
+        if (isInWide()) black.clear(wideSlot);
+        return black;
     }
 
     /** Whether it has turned out that every object is a root. */
@@ -145,31 +144,16 @@ public final class Tracer {
 
     /** Turns an object grey, unless it is marked already. */
     public void shade(int slot) {
-        if (slot >>> 6 < takenWords) reach(slot);
-        // Not on the stack yet, for it may turn out to be black, or a free slot.
-        else if (!marked.get(slot)) backlog.set(slot);
+        if (!marked.get(slot)) reach(slot);
     }
 
+    /** The slot may yet turn out to be black or free, when the roots of its word are taken. */
     private void reach(int slot) {
-        if (marked.get(slot)) return;
+        // Any later word has only objects that were marked as they were allocated.
+        if (slot >>> 6 >= wordsAtStart) return;
         marked.set(slot);
-        push(slot);
-    }
-
-    private void push(int slot) {
-        if (depth == stack.length) {
-            if (depth == MAX_STACK) {
-                postpone(slot);
-                return;
-            }
-            stack = Arrays.copyOf(stack, 2 * depth);
-        }
-        stack[depth++] = slot;
-    }
-
-    private void postpone(int slot) {
-        backlog.set(slot);
-        if (backlogCursor < 0 || slot < backlogCursor) backlogCursor = slot;
+        greyWords.add(slot >>> 6);
+        cursor = Math.max(cursor, 0);
     }
 
     /** Scans until about so many objects and references have been visited, or nothing is grey. */
@@ -193,55 +177,60 @@ public final class Tracer {
 
     private void takeRoots(int word) {
         // A free slot counts as marked, as whatever is allocated in it will be.
-        long black = marked.word(word) | policy.black(word) | ~heap.live().word(word);
-        long grey = (backlog.word(word) | policy.grey(word)) & ~black;
-        marked.setWord(word, black | grey);
-        backlog.setWord(word, grey);
-        sawWhite |= (black | grey) != -1;
+        long black = scanned.word(word) | policy.black(word) | ~heap.live().word(word);
+        long reached = marked.word(word) | policy.grey(word) | black;
+        marked.setWord(word, reached);
+        scanned.setWord(word, black);
+        if (reached != black) greyWords.add(word);
+        sawWhite |= reached != -1;
     }
 
     private int scanBatch(int budget) {
-        int most = Math.min(BATCH, budget);
-        // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
-        boolean searches = depth == 0;
-        int count = searches ? fillFromBacklog(most) : fillFromStack(most);
+        int count = fillBatch(Math.min(BATCH, budget));
         fetched.fetch(batch, count);
-        int work = searches ? most : count;
+        int work = Math.max(1, count);
         for (int i = 0; i < count; i++) {
             int refs = fetched.refCount(i);
-            if (!scansInPieces(refs)) {
-                gather(i, refs);
-                work += refs;
-            } else if (!isInWide()) {
-                // L7: between two pieces a write could shift an edge to behind the scan, and tell no barrier.
-                heap.copy(batch[i], ObjectLayout.refOffset(0), Long.BYTES * refs, wideRefs.truncate(0));
-                wideAt = 0;
-                wideSlot = batch[i];
-            } else {
-                postpone(batch[i]);
+            if (scansInPieces(refs)) {
+                beginWide(batch[i], refs);
+                continue;
             }
+            if (edgeCount + PIECE > edges.length) followEdges();
+            fetched.copyRefs(i, edges, edgeCount);
+            edgeCount += refs;
+            work += refs;
         }
         followEdges();
+        // The cursor is left at the start of the batch, since most objects lie beside those that point to them.
+        cursor = greyWords.next(count == 0 ? 0 : batch[0] >>> 6);
         return work;
     }
 
-    private int fillFromStack(int most) {
+    private int fillBatch(int most) {
         int count = 0;
-        while (count < most && depth > 0) batch[count++] = stack[--depth];
+        for (int word = cursor, words = 0; count < most && words < most; words++) {
+            word = greyWords.next(word);
+            if (word == WordSet.NONE) break;
+            long grey = marked.word(word) & ~scanned.word(word);
+            long left = grey;
+            for (; left != 0 && count < most; left &= left - 1)
+                batch[count++] = 64 * word + Long.numberOfTrailingZeros(left);
+            scanned.setAll(word, grey & ~left);
+            if (left == 0) greyWords.remove(word);
+        }
         return count;
     }
 
-    private int fillFromBacklog(int most) {
-        int count = 0;
-        int limit = Math.min(heap.slotCount(), backlogCursor + SEARCH_SLOTS);
-        while (count < most) {
-            backlogCursor = backlog.next(backlogCursor, limit);
-            if (backlogCursor == limit) break;
-            backlog.clear(backlogCursor);
-            batch[count++] = backlogCursor;
+    private void beginWide(int slot, int refs) {
+        if (isInWide()) {
+            scanned.clear(slot);
+            greyWords.add(slot >>> 6);
+            return;
         }
-        if (backlogCursor == heap.slotCount()) backlogCursor = -1;
-        return count;
+        // L7: between two pieces a write could shift an edge to behind the scan, and tell no barrier.
+        heap.copy(slot, ObjectLayout.refOffset(0), Long.BYTES * refs, wideRefs.truncate(0));
+        wideAt = 0;
+        wideSlot = slot;
     }
 
     private boolean isInWide() {
@@ -259,11 +248,6 @@ public final class Tracer {
         for (; edgeCount < count; wideAt += Long.BYTES) edges[edgeCount++] = Bytes.i64(wideRefs.array(), wideAt);
         followEdges();
         return count;
-    }
-
-    private void gather(int index, int refs) {
-        if (edgeCount + refs > edges.length) followEdges();
-        for (int field = 0; field < refs; field++) edges[edgeCount++] = fetched.ref(index, field);
     }
 
     /**
@@ -284,7 +268,7 @@ public final class Tracer {
             int slot = Refs.slot(edges[i]);
             // Its generation costs a cache miss. Unless objects have been lost, only garbage has stale local edges, and
             // keeping is safe.
-            if (slot < heap.slotCount() && (!checksGenerations || heap.contains(edges[i]))) reach(slot);
+            if (!checksGenerations || heap.contains(edges[i])) reach(slot);
         }
     }
 
@@ -302,6 +286,6 @@ public final class Tracer {
     }
 
     public long residentBytes() {
-        return marked.sizeBytes() + backlog.sizeBytes() + wideRefs.length();
+        return marked.sizeBytes() + scanned.sizeBytes() + greyWords.sizeBytes() + wideRefs.length();
     }
 }

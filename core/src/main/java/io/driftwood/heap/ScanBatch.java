@@ -7,6 +7,9 @@ import io.driftwood.wire.ObjectLayout;
  * remembers where they are. So it is good only until the heap next frees, moves or reshapes an object (H3).
  */
 public final class ScanBatch {
+    /** So many fields lie within {@link Pages#SLACK_BYTES}, and can be read even if the object has fewer. */
+    private static final int FEW_REFS = 4;
+
     private final Heap heap;
     private final long[] addresses;
     private final int[] refCounts;
@@ -23,12 +26,7 @@ public final class ScanBatch {
         size = 0;
         for (int i = 0; i < count; i++) addresses[i] = slots[i];
         heap.locate(addresses, count);
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
-            sum += Memory.getLong(addresses[i] + Pages.SLACK_BYTES); // its second cache line
-        }
-        heap.fetched = sum;
+        for (int i = 0; i < count; i++) refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
         size = count;
         layoutVersion = heap.layoutVersion();
     }
@@ -37,9 +35,13 @@ public final class ScanBatch {
         return refCounts[Heap.below(size, index, "object of a batch")];
     }
 
-    public long ref(int index, int field) {
+    /** Copies an object's references. The array needs room for {@value #FEW_REFS} at least, and what follows the last is undefined. */
+    public void copyRefs(int index, long[] to, int at) {
         if (layoutVersion != heap.layoutVersion()) throw new HeapAccessException("a batch that is out of date");
-        return Memory.getLong(
-                addresses[index] + ObjectLayout.refOffset(Heap.below(refCount(index), field, "reference field")));
+        int count = refCount(index);
+        long first = addresses[index] + ObjectLayout.refOffset(0);
+        // A loop that ended with the object would be mispredicted for nearly every one.
+        for (int field = 0; field < FEW_REFS; field++) to[at + field] = Memory.getLong(first + 8L * field);
+        for (int field = FEW_REFS; field < count; field++) to[at + field] = Memory.getLong(first + 8L * field);
     }
 }

@@ -95,11 +95,13 @@ class HeapTest {
         heap.replace(slot, image, 0, image.length);
         ScanBatch batch = new ScanBatch(heap, 2);
         batch.fetch(new int[] {slot}, 1);
-        assertEquals(5, batch.ref(0, 0));
-        assertThrows(HeapAccessException.class, () -> batch.ref(0, 1));
-        assertThrows(HeapAccessException.class, () -> batch.ref(1, 0));
+        long[] refs = new long[4];
+        batch.copyRefs(0, refs, 0);
+        assertEquals(1, batch.refCount(0));
+        assertEquals(5, refs[0]);
+        assertThrows(HeapAccessException.class, () -> batch.copyRefs(1, refs, 0));
         heap.free(slot);
-        assertThrows(HeapAccessException.class, () -> batch.ref(0, 0));
+        assertThrows(HeapAccessException.class, () -> batch.copyRefs(0, refs, 0));
     }
 
     @Test

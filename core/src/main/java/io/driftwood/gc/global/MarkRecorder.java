@@ -48,7 +48,7 @@ final class MarkRecorder {
     private final GcLog log;
     private final CollectorSettings settings;
     private Stage stage = Stage.RESTING;
-    private IntToLongFunction scanned = _ -> 0;
+    private Bitmap scanned = new Bitmap();
     private boolean hasNews;
     private long notedAtNs;
     private int nextWord;
@@ -132,17 +132,17 @@ final class MarkRecorder {
     }
 
     private boolean logMarked() {
-        return logWords(GcLogRecord.MARKED, tracer.marked()::word, state.markRoots());
+        return logWords(GcLogRecord.MARKED, tracer.marked(), state.markRoots());
     }
 
     /** It leaves out what the members know, and free slots, since zeros take little room on a disk. */
-    private boolean logWords(GcLogRecord kind, IntToLongFunction bits, Bitmap known) {
+    private boolean logWords(GcLogRecord kind, Bitmap bits, Bitmap known) {
         int words = Math.min(endWord - nextWord, Math.ceilDiv(settings.sliceWork(), 8));
         Writer record = kind.begin(log, Long.BYTES + Integer.BYTES + Long.BYTES * words);
         if (record == null) return false;
         record.i64(state.cycle()).i32(nextWord);
         for (int stop = nextWord + words; nextWord < stop; nextWord++)
-            record.i64(bits.applyAsLong(nextWord) & heap.live().word(nextWord) & ~known.word(nextWord));
+            record.i64(bits.word(nextWord) & heap.live().word(nextWord) & ~known.word(nextWord));
         log.endRecord();
         return true;
     }
