@@ -111,6 +111,11 @@ public final class Tracer {
         scansGarbage = scans;
     }
 
+    /** A generation costs a cache miss. Unless objects have been lost, only garbage has stale edges, and to keep more is safe. */
+    public boolean checksGenerations() {
+        return scansGarbage || heap.era() > 0;
+    }
+
     /** Grey and black alike. Do not change it. */
     public Bitmap marked() {
         return marked;
@@ -257,7 +262,7 @@ public final class Tracer {
     private void followEdges() {
         int locals = handOnRemote(edgeCount);
         edgeCount = 0;
-        boolean checksGenerations = scansGarbage || heap.era() > 0;
+        boolean checksGenerations = checksGenerations();
         int whites = 0;
         for (int i = 0; i < locals; i++) {
             long ref = edges[i];
@@ -265,10 +270,7 @@ public final class Tracer {
             whites += 1 - marked.bit(Refs.slot(ref));
         }
         for (int i = 0; i < whites; i++) {
-            int slot = Refs.slot(edges[i]);
-            // Its generation costs a cache miss. Unless objects have been lost, only garbage has stale local edges, and
-            // keeping is safe.
-            if (!checksGenerations || heap.contains(edges[i])) reach(slot);
+            if (!checksGenerations || heap.contains(edges[i])) reach(Refs.slot(edges[i]));
         }
     }
 

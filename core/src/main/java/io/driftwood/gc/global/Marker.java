@@ -247,24 +247,31 @@ public final class Marker implements Tracer.Policy {
         boolean tracing = isTracing();
         boolean wasIdle = !tracer.hasGrey();
         int emptyLength = record.length();
-        Bitmap known = tracing ? tracer.marked() : state.markRoots();
-        for (int left = count; left > 0; ) {
-            int news = 0;
-            for (; left > 0 && news < arrivals.length; left--) {
-                arrivals[news] = refs[count - left];
-                news += 1 - known.bit(Refs.slot(arrivals[news]));
-            }
-            heap.fetchEntries(arrivals, news);
-            for (int i = 0; i < news; i++) {
-                if (!heap.contains(arrivals[i])) continue;
-                record.i32(Refs.slot(arrivals[i]));
-                if (tracing) tracer.shade(Refs.slot(arrivals[i]));
-            }
-        }
+        for (int from = 0; from < count; from += arrivals.length)
+            take(refs, from, Math.min(count, from + arrivals.length), record);
         if (tracing && record.length() > emptyLength) noteHop(hopsSoFar, wasIdle);
         log.endRecord();
         counters.marksReceived += count;
         log.afterApply(acknowledge);
+    }
+
+    private void take(long[] refs, int from, int to, Writer record) {
+        boolean tracing = isTracing();
+        Bitmap known = tracing ? tracer.marked() : state.markRoots();
+        int news = 0;
+        for (int i = from; i < to; i++) {
+            arrivals[news] = refs[i];
+            news += 1 - known.bit(Refs.slot(refs[i]));
+        }
+        // By now every free slot counts as marked, so a mark can be taken by its slot, as a local edge is.
+        boolean bySlot = tracing && tracer.hasTakenRoots() && !tracer.checksGenerations();
+        if (!bySlot) heap.fetchEntries(arrivals, news);
+        for (int i = 0; i < news; i++) {
+            int slot = Refs.slot(arrivals[i]);
+            if (bySlot ? slot >= heap.slotCount() : !heap.contains(arrivals[i])) continue;
+            record.i32(slot);
+            if (tracing) tracer.shade(slot);
+        }
     }
 
     /** S1. A shard that is still busy starts the count afresh, so a mark that is only large is never taken for a deep one. */
