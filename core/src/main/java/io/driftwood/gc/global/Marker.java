@@ -59,6 +59,7 @@ public final class Marker implements Tracer.Policy {
     /** Whether the verdict has come. No more marks are sent then, since a shard that is sweeping would not answer. */
     private boolean isConcluded;
 
+    private int earlyBatches;
     private long activityCount;
 
     /** How much of the remote SATB queue has gone into the outbox, and how much of it dates from before the latest activity. */
@@ -252,7 +253,20 @@ public final class Marker implements Tracer.Policy {
         if (tracing && record.length() > emptyLength) noteHop(hopsSoFar, wasIdle);
         log.endRecord();
         counters.marksReceived += count;
-        log.afterApply(acknowledge);
+        if (tracing) {
+            log.afterApply(acknowledge);
+            return;
+        }
+        earlyBatches++;
+        log.afterApply(() -> {
+            earlyBatches--;
+            acknowledge.run();
+        });
+    }
+
+    /** Whether marks that arrived before tracing began are still on their way through the log. All others were shaded as they came. */
+    public boolean awaitsEarlyMarks() {
+        return earlyBatches > 0;
     }
 
     private void take(long[] refs, int from, int to, Writer record) {

@@ -1,5 +1,6 @@
 package io.driftwood.gc.shard;
 
+import io.driftwood.wire.Bytes;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -206,11 +207,20 @@ public final class ShardCollector {
 
     private void addMarkRoots(Reader record) {
         if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
-        while (record.hasMore()) {
-            int slot = record.i32();
-            check(slot >= 0 && slot < heap.slotCount(), "G4: a mark is logged only for a slot that exists");
-            barrier.addMarkRoot(slot);
+        int count = record.remaining() / Integer.BYTES;
+        int at = record.skip(Integer.BYTES * count);
+        byte[] bytes = record.array();
+        int slots = heap.slotCount();
+        Bitmap markRoots = state.markRoots();
+        // Nearly every one misses the cache, and in a loop this short the misses overlap.
+        for (int i = 0; i < count; i++) {
+            int slot = Bytes.i32(bytes, at + Integer.BYTES * i);
+            check(slot >= 0 && slot < slots, "G4: a mark is logged only for a slot that exists");
+            markRoots.set(slot);
         }
+        if (leader == null || !leader.marker.awaitsEarlyMarks()) return;
+        // They came before TRACE was applied, so the tracer may have taken its roots without them.
+        for (int i = 0; i < count; i++) leader.onMarkRoot(Bytes.i32(bytes, at + Integer.BYTES * i));
     }
 
     /** The leader's tracer is not told. These are its own bits, or were applied before it began. */
