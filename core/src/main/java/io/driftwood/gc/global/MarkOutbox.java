@@ -1,5 +1,6 @@
 package io.driftwood.gc.global;
 
+import java.util.Objects;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.GcContext;
@@ -55,6 +56,10 @@ final class MarkOutbox {
     private final long resendNs;
     private final GcCounters counters;
     private @Nullable Destination[] byShard = {};
+
+    /** By shard, the last unsent batch if that has room. */
+    private @Nullable MarkBatch[] open = {};
+
     private final List<Destination> destinations = new ArrayList<>();
 
     /** Those with marks to send, oldest first. */
@@ -144,25 +149,30 @@ final class MarkOutbox {
 
     void add(long ref, int hops) {
         int shard = Refs.shard(ref);
-        Destination to = shard < byShard.length ? byShard[shard] : null;
-        if (to == null) to = addDestination(shard);
-        MarkBatch batch = to.unsent.peekLast();
-        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to, hops);
+        MarkBatch batch = shard < open.length ? open[shard] : null;
+        if (batch == null) batch = openBatch(shard, hops);
         ShardMarkMessage.add(batch.frame, ref);
-        if (++batch.refs == BATCH_REFS) noteIfFilled(to);
         unacknowledged++;
+        if (++batch.refs < BATCH_REFS) return;
+        open[shard] = null;
+        noteIfFilled(Objects.requireNonNull(byShard[shard]));
     }
 
     private Destination addDestination(int shard) {
         check(shard != source, "G4: only marks for other shards are sent");
-        if (shard >= byShard.length) byShard = Arrays.copyOf(byShard, 2 * shard);
+        if (shard >= byShard.length) {
+byShard = Arrays.copyOf(byShard, 2 * shard);
+open = Arrays.copyOf(open, 2 * shard);
+}
         Destination to = new Destination(shard);
         byShard[shard] = to;
         destinations.add(to);
         return to;
     }
 
-    private MarkBatch addBatch(Destination to, int hops) {
+    private MarkBatch openBatch(int shard, int hops) {
+        Destination to = shard < byShard.length ? byShard[shard] : null;
+        if (to == null) to = addDestination(shard);
         long token = nextToken++;
         unacknowledgedBatches++;
         // One that follows a full batch will probably be full too.
@@ -170,6 +180,7 @@ final class MarkOutbox {
         Writer frame = spareFrames.isEmpty() ? new Writer(bytes) : spareFrames.removeLast();
         MarkBatch batch = new MarkBatch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token, hops));
         to.unsent.add(batch);
+        open[shard] = batch;
         enqueue(to);
         return batch;
     }
@@ -245,6 +256,7 @@ final class MarkOutbox {
 
     private void sendFirst(Destination to, long nowNs) {
         MarkBatch batch = to.unsent.remove();
+        if (to.unsent.isEmpty()) open[to.shard] = null;
         ShardMarkMessage.end(batch.frame);
         if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
         to.inFlight.add(batch);
