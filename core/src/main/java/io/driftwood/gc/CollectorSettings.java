@@ -31,5 +31,5 @@ public record CollectorSettings(
     public static final double MARGIN = 1.25;
 
     public static final CollectorSettings DEFAULT = new CollectorSettings(
-            8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64, 1_000_000_000L);
+            1 << 16, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64, 1_000_000_000L);
 }

@@ -32,6 +32,8 @@ final class MarkRecorder {
     /** A shard with this many words, which is 4 million slots, waits twice as long between two records of its progress. */
     private static final int WORDS_PER_PERIOD = 1 << 16;
 
+    private static final int MAX_RECORD_WORDS = 1024;
+
     private enum Stage {
         RESTING,
         LOGGING_MARKED,
@@ -137,7 +139,7 @@ final class MarkRecorder {
 
     /** It leaves out what the members know, and free slots, since zeros take little room on a disk. */
     private boolean logWords(GcLogRecord kind, Bitmap bits, Bitmap known) {
-        int words = Math.min(endWord - nextWord, Math.ceilDiv(settings.sliceWork(), 8));
+        int words = Math.min(endWord - nextWord, Math.clamp(settings.sliceWork() / 8, 1, MAX_RECORD_WORDS));
         Writer record = kind.begin(log, Long.BYTES + Integer.BYTES + Long.BYTES * words);
         if (record == null) return false;
         record.i64(state.cycle()).i32(nextWord);

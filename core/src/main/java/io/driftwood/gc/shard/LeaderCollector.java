@@ -28,25 +28,18 @@ import java.util.function.Consumer;
 
 /** The collector's work that only a shard's leader does. It lasts for one term. */
 public final class LeaderCollector implements GcCommandHandler, SatbBarrier.Listener {
-    /** With two or three references in an object, the heap is marked by the time that it has grown by a seventh. */
-    private static final long WORK_PER_ALLOCATION = 22;
-
-    /** A mark that is behind makes up so many slices at most. */
-    private static final long MAX_OWED_SLICES = 16;
-
-    /** However little is allocated, a busy loop gives collection about a tenth of its time. */
-    private static final long NS_PER_MIN_WORK = 400;
-
     /** Tracing looks at the clock after each step. Code that is not compiled yet takes ten times as long. */
-    private static final int STEP_WORK = 512;
+    private static final int STEP_WORK = 1024;
 
-    private static final long SLICE_NS = 300_000;
+    private static final int SWEEP_WORK = 512;
 
-    /** A4: a turn gets another slice's worth for each time this long, or an overload's long turns would starve collection. */
-    private static final long TURN_NS_PER_SLICE = 3_000_000;
+    /** How long a loop may sleep in the middle of a trace. */
+    private static final long REST_NS = 1_000_000;
 
-    private static final int MAX_SLICES_IN_ONE = 6;
+    /** Of the remote SATB queue. Marks that keep pace leave it shorter. */
+    private static final double BEHIND_FULLNESS = 0.25;
 
+    private static final double NEARLY_FULL = 0.8;
     private static final int MAX_UNAPPLIED_COMMANDS = 64;
 
     private final Heap heap;
@@ -57,17 +50,12 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     private final int sliceWork;
     private final GcCounters counters;
     private final Alarm alarm;
+    private final SlicePacer pacer;
     private final Sweeper sweeper;
     final Marker marker;
     final LocalCollector local;
     private ExpiredPrograms proposedFence = ExpiredPrograms.NONE;
     private int unappliedCommands;
-    private long sliceEndNs;
-    private boolean wasWorking;
-    private long allocatedAtSlice;
-
-    /** Marking that was due, and did not fit in its turn. Allocation comes in bursts, and to forget it would let garbage grow. */
-    private long owed;
 
     LeaderCollector(
             Heap heap,
@@ -84,6 +72,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         this.turn = context.turn();
         this.sliceWork = context.settings().sliceWork();
         this.counters = counters;
+        this.pacer = new SlicePacer(sliceWork, heap.allocated(), loop.nanoTime());
         this.alarm = new Alarm(loop);
         this.marker = new Marker(heap, state, roots, log, context, counters);
         this.sweeper = new Sweeper(heap, state, log, context);
@@ -225,30 +214,30 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         return true;
     }
 
-    /**
-     * Does at most one slice of collection, and returns whether it did. A request passes through many turns, and waits
-     * for a slice in each, so the work is spread as thinly as will keep up with allocation.
-     */
+    /** Does at most one slice of collection, and returns whether the loop should go straight on to another turn. */
     public boolean slice() {
         long startNs = loop.nanoTime();
         long startCpuNs = loop.cpuTime(startNs);
-        long due = owed
-                + Math.max(
-                        WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice),
-                        (startNs - sliceEndNs) / NS_PER_MIN_WORK);
-        // A loop that had work did not sleep, so all the time since was its turn.
-        int slices = wasWorking ? Math.clamp((startNs - sliceEndNs) / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE) : 1;
-        int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), slices * sliceWork);
-        allocatedAtSlice = heap.allocated();
-        long untilNs = startNs + Math.clamp(turn.leftNs(), SLICE_NS, slices * SLICE_NS);
-        boolean worked = step(budget, startNs);
-        int left = budget - STEP_WORK;
-        for (; left > 0 && worked && goesOn(untilNs); left -= STEP_WORK) step(left, startNs);
-        owed = state.phase() == Phase.TRACING ? Math.clamp(due - budget + left, 0, MAX_OWED_SLICES * sliceWork) : 0;
-        wasWorking = worked;
-        sliceEndNs = worked ? loop.nanoTime() : startNs;
-        if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
-        return worked;
+        int budget = pacer.begin(heap.allocated(), startNs);
+        long untilNs = startNs + pacer.lengthNs(turn.leftNs());
+        int work = Math.min(budget, STEP_WORK);
+        if (!step(budget, startNs)) {
+            pacer.end(0, false, startNs);
+            return false;
+        }
+        for (; work < budget && canTrace() && loop.nanoTime() - untilNs < 0; work += STEP_WORK)
+            step(budget - work, startNs);
+        long endNs = loop.nanoTime();
+        pacer.end(work, canTrace(), endNs);
+        counters.slice(startNs, endNs, loop.cpuTime(endNs) - startCpuNs);
+        if (pacer.mayRest()) alarm.ringWithin(REST_NS, endNs);
+        return !pacer.mayRest();
+    }
+
+    /** Whether collection is what this shard is short of, so that more writes would lose a cycle or fill the heap. */
+    public boolean isShort() {
+        return state.remoteSatbFullness() > BEHIND_FULLNESS
+                || (pacer.backlog() > heap.objects() / 16 && heap.bytes() > NEARLY_FULL * log.limitBytes());
     }
 
     /** Counts work for the collector that began then, and has just ended. */
@@ -259,11 +248,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     private boolean step(int budget, long nowNs) {
         return marker.slice(Math.min(budget, STEP_WORK), nowNs, alarm)
-                || sweeper.slice(sliceWork / 16 + 1, nowNs, alarm)
+                || sweeper.slice(Math.min(sliceWork / 16, SWEEP_WORK) + 1, nowNs, alarm)
                 || local.slice(Math.min(budget, STEP_WORK), nowNs, alarm);
     }
 
-    private boolean goesOn(long untilNs) {
-        return (marker.hasWork() || local.isTracing()) && loop.nanoTime() - untilNs < 0;
+    private boolean canTrace() {
+        return marker.hasWork() || local.isTracing();
     }
 }

@@ -1,0 +1,60 @@
+package io.driftwood.gc.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.gc.CollectorSettings;
+import java.util.IntSummaryStatistics;
+import org.junit.jupiter.api.Test;
+
+class SlicePacerTest {
+    private static final long US = 1000;
+
+    private final SlicePacer pacer = new SlicePacer(CollectorSettings.DEFAULT.sliceWork(), 0, 0);
+    private long nowNs;
+    private long allocated;
+
+    @Test
+    void burstsOfAllocationGiveEvenSlices() {
+        run(500 * US, 800, 10);
+        IntSummaryStatistics slices = run(500 * US, 800, 10);
+        assertEquals(22 * 800_000, (double) slices.getSum(), 500_000);
+        assertTrue(slices.getMax() < 2 * slices.getMin(), slices::toString);
+        assertTrue(pacer.mayRest());
+    }
+
+    @Test
+    void longTurnsDoNotLeaveATraceBehind() {
+        run(2500 * US, 800, 10);
+        assertTrue(pacer.backlog() < 30_000);
+    }
+
+    @Test
+    void aTraceThatIsTooSlowSaysSoAndNeverRests() {
+        run(500 * US, 800, 100);
+        assertTrue(pacer.backlog() > 500_000);
+        assertFalse(pacer.mayRest());
+    }
+
+    @Test
+    void norDoesOneRestOnceNobodyAllocates() {
+        run(500 * US, 1, 10);
+        assertTrue(pacer.mayRest());
+        run(500 * US, 0, 10);
+        assertFalse(pacer.mayRest());
+    }
+
+    /** One second of an endless trace, in which references are leased every 10 ms. */
+    private IntSummaryStatistics run(long turnNs, int allocationsPerMs, int nsPerWork) {
+        var slices = new IntSummaryStatistics();
+        for (long leaseNs = nowNs, endNs = nowNs + 1_000_000 * US; nowNs < endNs; nowNs += turnNs) {
+            for (; leaseNs <= nowNs; leaseNs += 10_000 * US) allocated += 10L * allocationsPerMs;
+            int work = (int) Math.min(pacer.begin(allocated, nowNs), pacer.lengthNs(1000 * US) / nsPerWork);
+            nowNs += (long) work * nsPerWork;
+            pacer.end(work, true, nowNs);
+            slices.accept(work);
+        }
+        return slices;
+    }
+}
