@@ -41,8 +41,11 @@ public final class CycleState {
     /** References to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
     private final LongQueue remoteSatb = new LongQueue();
 
+    /** G11: references that the barrier caught too many of at once to look at. Some may be null. */
+    private final LongQueue unsortedCuts = new LongQueue();
+
     /**
-     * How far past its bound that queue may go in this cycle. The outbox's references come all at once, with no time for G9 to
+     * How far past its bound the remote queue may go in this cycle. The outbox's references come all at once, with no time for G9 to
      * drain them, so an outbox that outweighed the bound would have every cycle given up.
      */
     private int transitRoom;
@@ -108,9 +111,13 @@ public final class CycleState {
         return remoteSatb;
     }
 
-    /** The share of its bound that the remote SATB queue has reached. */
+    public LongQueue unsortedCuts() {
+        return unsortedCuts;
+    }
+
+    /** The share of their bound that the remote SATB queue and the unsorted cuts have reached together. */
     public double remoteSatbFullness() {
-        return (double) remoteSatb.size() / (maxRemoteSatb + transitRoom);
+        return (double) queued() / (maxRemoteSatb + transitRoom);
     }
 
     public Bitmap allocatedInCycle() {
@@ -169,10 +176,31 @@ public final class CycleState {
     }
 
     void enqueueRemote(long ref) {
-        if (!takesPart(Refs.shard(ref))) return;
-        // G7: the cycle is given up, rather than the write refused.
-        if (remoteSatb.size() >= maxRemoteSatb + transitRoom) end(Phase.GAVE_UP);
-        else remoteSatb.add(ref);
+        if (takesPart(Refs.shard(ref)) && hasRoomFor(1)) remoteSatb.add(ref);
+    }
+
+    void enqueueUnsorted(long ref) {
+        if (hasRoomFor(1)) unsortedCuts.add(ref);
+    }
+
+    /** Takes the first so many references in the array, nulls and all. */
+    void enqueueUnsorted(byte[] refs, int count) {
+        if (hasRoomFor(count)) unsortedCuts.addAll(ChunkedBuffer.longs(refs, 0, count));
+    }
+
+    /** G7: if it has not, the cycle is given up, rather than the write refused. */
+    private boolean hasRoomFor(int refs) {
+        if (phase.isMarking() && queued() + refs > maxRemoteSatb + transitRoom) end(Phase.GAVE_UP);
+        return phase.isMarking();
+    }
+
+    private long queued() {
+        return remoteSatb.size() + unsortedCuts.size();
+    }
+
+    /** G11: the most steps that are spent on comparing two images, before all the rest of the old one counts as cut. */
+    int maxComparisons() {
+        return maxRemoteSatb / 256;
     }
 
     public void barrierOn(GcCommand.BarrierOn start) {
@@ -203,6 +231,7 @@ public final class CycleState {
         allocatedInCycle.clearAll();
         allocatedBlack.clearAll();
         remoteSatb.restartAt(0);
+        unsortedCuts.restartAt(0);
         transitRoom = 0;
     }
 
@@ -224,19 +253,22 @@ public final class CycleState {
                 + allocatedInCycle.sizeBytes()
                 + allocatedBlack.sizeBytes()
                 + postOutage.sizeBytes()
-                + 8L * remoteSatb.size();
+                + 8L * (remoteSatb.size() + unsortedCuts.size());
     }
 
     /** At most, for a heap whose bitmaps have so many words. */
     public long checkpointBytes(int words) {
-        return Long.BYTES * (5L * words + remoteSatb.size());
+        return Long.BYTES * (5L * words + remoteSatb.size() + unsortedCuts.size());
     }
 
     public void write(ChunkedBuffer out) {
         out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
-        out.next().i32(transitRoom).i64(remoteSatb.start()).i32((int) remoteSatb.size());
-        // It is only ever added to at its end, so these stay as they are.
-        for (LongBuffer chunk : remoteSatb.chunks()) out.share(chunk);
+        out.next().i32(transitRoom);
+        for (LongQueue queue : List.of(remoteSatb, unsortedCuts)) {
+            out.next().i64(queue.start()).i32((int) queue.size());
+            // It is only ever added to at its end, so these stay as they are.
+            for (LongBuffer chunk : queue.chunks()) out.share(chunk);
+        }
         expired.write(out.next());
         boundary.write(out.next());
         for (Bitmap bits : bitmaps()) bits.write(out);
@@ -254,8 +286,10 @@ public final class CycleState {
         partial = kind == 2;
         present = BitSet.valueOf(in.longs());
         transitRoom = in.i32();
-        remoteSatb.restartAt(in.i64());
-        for (int left = in.count(8); left > 0; left--) remoteSatb.add(in.i64());
+        for (LongQueue queue : List.of(remoteSatb, unsortedCuts)) {
+            queue.restartAt(in.i64());
+            for (int left = in.count(8); left > 0; left--) queue.add(in.i64());
+        }
         expired = ExpiredPrograms.read(in);
         boundary = OutageBoundary.read(in);
         for (Bitmap bits : bitmaps()) bits.read(in);

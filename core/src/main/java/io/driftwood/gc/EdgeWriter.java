@@ -1,5 +1,7 @@
 package io.driftwood.gc;
 
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
@@ -13,6 +15,14 @@ import java.util.function.LongConsumer;
  * other class from setting a reference, replacing an image or freeing an object.
  */
 public final class EdgeWriter {
+    private static final int PIECE_REFS = 4096;
+
+    /** So many nulls, and also the image of an object with no fields. */
+    private static final byte[] ZEROS = new byte[Long.BYTES * PIECE_REFS];
+
+    /** Some of the references of a wide object that is about to change. */
+    private final Writer piece = new Writer();
+
     private final Heap heap;
     private final SatbBarrier barrier;
 
@@ -81,7 +91,8 @@ public final class EdgeWriter {
 
     private void cutAll(int slot) {
         int had = refCount(slot);
-        for (int field = had - 1; field >= 0; field--) barrier.onDelete(slot, had, heap.getRef(slot, field));
+        if (Tracer.scansInPieces(had)) cutWide(slot, ZEROS, 0);
+        else for (int field = had - 1; field >= 0; field--) barrier.onDelete(slot, had, heap.getRef(slot, field));
     }
 
     private void cutAllBut(int slot, byte[] image, int at) {
@@ -90,11 +101,7 @@ public final class EdgeWriter {
         int has = ObjectLayout.refs(Bytes.i64(image, at));
         // L7: a trace reads all of an object's fields at one instant, so an edge can't move to behind it.
         if (Tracer.scansInPieces(had)) {
-            KeptRefs kept = new KeptRefs(field -> Bytes.i64(image, at + ObjectLayout.refOffset(field)), has, had);
-            for (int field = had - 1; field >= 0; field--) {
-                long ref = heap.getRef(slot, field);
-                if (!kept.has(field, ref)) barrier.onDelete(slot, had, ref);
-            }
+            cutWide(slot, image, at);
             return;
         }
         // A table's edges shift when an entry comes or goes.
@@ -104,6 +111,46 @@ public final class EdgeWriter {
             if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift))
                 barrier.onDelete(slot, had, ref);
         }
+    }
+
+    /** Passes over each run of references that stay at one step. G11: when the steps run out, the rest are cut unread. */
+    private void cutWide(int slot, byte[] image, int at) {
+        int had = refCount(slot);
+        KeptRefs kept = new KeptRefs(field -> refIn(image, at, field), ObjectLayout.refs(Bytes.i64(image, at)), had);
+        int steps = barrier.maxComparisons();
+        for (int field = 0; field < had; ) {
+            int count = Math.min(PIECE_REFS, had - field);
+            heap.copy(slot, ObjectLayout.refOffset(field), Long.BYTES * count, piece.truncate(0));
+            int done = steps > 0 ? 0 : count;
+            if (done > 0) barrier.onDeleteUnread(slot, piece.array(), count);
+            for (; done < count && steps > 0; steps--) {
+                long ref = Bytes.i64(piece.array(), Long.BYTES * done);
+                if (kept.has(field + done, ref)) {
+                    done += runOfKept(done, image, at, field + done, kept.shift());
+                } else {
+                    barrier.onDelete(slot, had, ref);
+                    done++;
+                }
+            }
+            field += done;
+        }
+    }
+
+    /** How many of the piece's references in a row are null, or are in the image at their own fields, or are there shifted. */
+    private int runOfKept(int from, byte[] image, int at, int field, int shift) {
+        int nulls = sameRefs(from, ZEROS, 0, ZEROS.length);
+        return Math.max(nulls, Math.max(runIn(from, image, at, field), runIn(from, image, at, field + shift)));
+    }
+
+    private int runIn(int from, byte[] image, int at, int field) {
+        int has = ObjectLayout.refs(Bytes.i64(image, at));
+        if (field < 0 || field >= has) return 0;
+        return sameRefs(from, image, at + ObjectLayout.refOffset(field), at + ObjectLayout.refOffset(has));
+    }
+
+    private int sameRefs(int from, byte[] other, int start, int end) {
+        int bytes = Arrays.mismatch(piece.array(), Long.BYTES * from, piece.length(), other, start, end);
+        return (bytes < 0 ? end - start : bytes) / Long.BYTES;
     }
 
     private int refCount(int slot) {

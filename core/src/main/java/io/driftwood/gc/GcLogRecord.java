@@ -27,7 +27,9 @@ public enum GcLogRecord implements Coded {
     /** The same, for objects that no later leader need scan (G10). */
     FINISHED(8),
     /** {@code cycle:i64}: the mark is over, and all that it found is among the mark roots (G6). */
-    MARK_COMPLETE(9);
+    MARK_COMPLETE(9),
+    /** {@code cycle:i64 position:i64}: so many of the unsorted cuts become mark roots, or join the remote SATB queue (G11). */
+    SORT_CUTS(10);
 
     private static final Codes<GcLogRecord> CODES = Codes.of(GcLogRecord.class);
 

@@ -29,7 +29,7 @@ final class KeptRefs {
         this.shift = count - had;
     }
 
-    /** Whether the new image is seen to have what was in this field of the old. Ask from the last field to the first. */
+    /** Whether the new image is seen to have what was in this field of the old. Ask of the fields in turn. */
     boolean has(int field, long ref) {
         if (ref == Refs.NULL || isAt(field, ref) || isAt(field + shift, ref)) return true;
         if (samples.length == 0) takeSamples();
@@ -37,6 +37,10 @@ final class KeptRefs {
         if (!isAt(found, ref)) return false;
         shift = found - field;
         return true;
+    }
+
+    int shift() {
+        return shift;
     }
 
     private boolean isAt(int field, long ref) {

@@ -77,6 +77,16 @@ public final class SatbBarrier {
         if (leader != null) leader.onUnseenDeletes();
     }
 
+    /** G11: the same for the first so many in the array. It only copies them, so a local trace has to give up. */
+    void onDeleteUnread(int holder, byte[] refs, int count) {
+        if (leader != null) leader.onUnseenDeletes();
+        if (isActiveFor(holder)) state.enqueueUnsorted(refs, count);
+    }
+
+    int maxComparisons() {
+        return state.maxComparisons();
+    }
+
     public void onUnpin(long ref) {
         onDelete(PIN, ref);
     }
@@ -97,8 +107,10 @@ public final class SatbBarrier {
 
     /** As {@link #enqueue}, for a reference that is or was pinned while in transit. */
     public void enqueueTransit(long ref) {
-        if (!heap.isLocal(ref)) state.makeRoomForTransit();
-        enqueue(ref);
+        state.makeRoomForTransit();
+        // G11: these come all at once, and each mark root would cost a cache miss.
+        if (heap.isLocal(ref)) state.enqueueUnsorted(ref);
+        else enqueue(ref);
     }
 
     /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */

@@ -58,7 +58,7 @@ public final class ChunkedBuffer {
     }
 
     /** For copies in bulk, since those run too seldom to be compiled. */
-    static LongBuffer longs(byte[] bytes, int offset, int count) {
+    public static LongBuffer longs(byte[] bytes, int offset, int count) {
         return ByteBuffer.wrap(bytes, offset, 8 * count)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asLongBuffer();

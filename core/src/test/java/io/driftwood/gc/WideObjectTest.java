@@ -31,24 +31,30 @@ class WideObjectTest implements SatbBarrier.Listener {
 
     @Test
     void aLocalTraceOnlyNotesItsEdges() {
-        freeWidest();
+        free(makeWidest());
         assertEquals(0, lookedUp);
         assertEquals(ObjectLayout.MAX_REFS, noted);
     }
 
     @Test
-    @KnownBug("wide-barrier")
     void theGlobalBarrierTakesItInPieces() {
+        int widest = makeWidest();
         state.barrierOn(new GcCommand.BarrierOn(1, OutageBoundary.NONE, new int[] {1}));
-        freeWidest();
+        free(widest);
         assertTrue(markRoots <= MAX_MARK_ROOTS, markRoots + " at one go");
+        assertEquals(heap.slotCount(), state.markRoots().next(0, heap.slotCount()), "nor does a follower set any");
+        assertEquals(ObjectLayout.MAX_REFS, state.unsortedCuts().size());
     }
 
-    private void freeWidest() {
+    private int makeWidest() {
         Writer image = new Writer().i64(ObjectLayout.header(0, ObjectLayout.MAX_REFS, 0, 0));
         for (int field = 0; field < ObjectLayout.MAX_REFS; field++) image.i64(heap.create());
         int slot = Refs.slot(heap.create());
         heap.replace(slot, image.array(), 0, image.length());
+        return slot;
+    }
+
+    private void free(int slot) {
         barrier.setListener(this);
         new EdgeWriter(heap, barrier).free(slot);
     }

@@ -1,5 +1,8 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Writer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,7 +26,8 @@ class MarkOutlivesLeaderTest {
     private static final class Scene implements AutoCloseable {
         final Rig rig = new Rig(
                 1 << 30,
-                new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 20, 4, 24, 64, PROGRESS_NS));
+                new CollectorSettings(8, 1L << 40, 1L << 40, 1L << 40, 42, 1 << 20, 1 << 12, 4, 24, 64, PROGRESS_NS));
+        final long wide;
         final Set<Long> live = new HashSet<>();
         final Set<Long> remote = new HashSet<>();
         final Set<Long> acknowledged = new HashSet<>();
@@ -36,7 +40,8 @@ class MarkOutlivesLeaderTest {
                 fields[i] = keep(rig.allocate(keep(rig.allocate(far))));
                 if (i % 10 == 0) rig.allocate();
             }
-            rig.setRoot(keep(rig.allocate(fields)));
+            wide = keep(rig.allocate(fields));
+            rig.setRoot(wide);
             rig.barrierOn(1);
             rig.collects = false;
             rig.trace(1);
@@ -45,6 +50,11 @@ class MarkOutlivesLeaderTest {
         private long keep(long ref) {
             live.add(ref);
             return ref;
+        }
+
+        /** A program may have read its fields first, and stored them where the mark does not look. */
+        void emptyWideObject() {
+            rig.results(new Writer().code(Op.SET_IMAGE).i64(wide).i64(ObjectLayout.header(0, 0, 0, 0)));
         }
 
         void slice() {
@@ -91,6 +101,34 @@ class MarkOutlivesLeaderTest {
                 scene.finishMark();
                 scene.finishSweep();
             }
+        }
+    }
+
+    @Test
+    void whatAWideObjectLosesIsMarkedBeforeAnyLeaderIsPassive() {
+        for (int slices = 0; slices < 60; slices += 3) {
+            try (Scene scene = new Scene()) {
+                scene.emptyWideObject();
+                for (int i = 0; i < slices; i++) scene.slice();
+                scene.failOver();
+                scene.finishMark();
+                scene.finishSweep();
+            }
+        }
+    }
+
+    @Test
+    void andBeforeALeaderThatComesAfterTheVerdictLogsItsResult() {
+        try (Scene scene = new Scene()) {
+            // The clock stands still, so no progress is logged.
+            scene.rig.collects = true;
+            while (!scene.rig.poll().passive()) scene.rig.acknowledgeMarks();
+            scene.rig.collects = false;
+            scene.failOver();
+            scene.rig.command(new GcCommand.Sweep(1));
+            scene.emptyWideObject();
+            for (int i = 0; i < 100; i++) scene.rig.leader.slice();
+            scene.finishSweep();
         }
     }
 

@@ -75,6 +75,15 @@ public final class LongQueue {
         set(end++, value);
     }
 
+    public void addAll(LongBuffer values) {
+        while (values.hasRemaining()) {
+            add(values.get());
+            int count = Math.min(values.remaining(), (int) -end & IN_CHUNK);
+            values.get(chunks[place(end - 1)], (int) end & IN_CHUNK, count);
+            end += count;
+        }
+    }
+
     private void grow() {
         long[][] old = chunks;
         chunks = new long[2 * old.length][];

@@ -191,9 +191,10 @@ open = Arrays.copyOf(open, 2 * shard);
         waiting.add(to);
     }
 
-    void acknowledge(int shard, long token, long nowNs) {
+    /** Returns whether that batch was awaited. */
+    boolean acknowledge(int shard, long token, long nowNs) {
         Destination to = shard < byShard.length ? byShard[shard] : null;
-        if (to == null) return;
+        if (to == null) return false;
         for (Iterator<MarkBatch> batches = to.inFlight.iterator(); batches.hasNext(); ) {
             MarkBatch batch = batches.next();
             if (batch.token != token) continue;
@@ -209,8 +210,9 @@ open = Arrays.copyOf(open, 2 * shard);
             noteIfFilled(to);
             sendFullBatches(nowNs);
             if (!to.unsent.isEmpty()) enqueue(to);
-            return;
+            return true;
         }
+        return false;
     }
 
     /**

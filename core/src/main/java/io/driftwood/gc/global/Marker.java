@@ -66,6 +66,9 @@ public final class Marker implements Tracer.Policy {
     private long satbQueued;
 
     private long satbDue;
+
+    /** How much of the queue of unsorted cuts dates from before the latest activity. */
+    private long cutsDue;
     /** S1: how many hops, at the least, the mark took to bring what is grey here. */
     private int hops;
     /** Null unless the current mark has turned out to be deep. */
@@ -127,6 +130,7 @@ public final class Marker implements Tracer.Policy {
         endShortcuts();
         outbox = null;
         recorder = null;
+        isConcluded = false;
         drainer.end();
     }
 
@@ -165,6 +169,12 @@ public final class Marker implements Tracer.Policy {
         check(satbQueued <= state.remoteSatb().end(), "G9: the queue is not restarted under a mark");
         activityCount++;
         satbDue = state.remoteSatb().end();
+        cutsDue = state.unsortedCuts().end();
+    }
+
+    /** Whether all that can be reached within this shard is black. */
+    private boolean hasTracedAll() {
+        return !tracer.hasGrey() && state.unsortedCuts().start() >= cutsDue;
     }
 
     public long activityCount() {
@@ -172,7 +182,7 @@ public final class Marker implements Tracer.Policy {
     }
 
     public boolean isPassive() {
-        return outbox != null && isTracing() && !tracer.hasGrey() && satbQueued == satbDue && outbox.isEmpty();
+        return outbox != null && isTracing() && hasTracedAll() && satbQueued == satbDue && outbox.isEmpty();
     }
 
     @Override
@@ -203,8 +213,10 @@ public final class Marker implements Tracer.Policy {
 
     private boolean finish(MarkRecorder records, int budget) {
         // A new leader has only part of the marks that the verdict was about, until it has run out of grey objects.
-        if (records.hasResult() || !tracer.hasGrey()) return records.logResult();
+        if (records.hasResult() || hasTracedAll()) return records.logResult();
+        if (!tracer.hasGrey()) return drainer.proposeToSort();
         tracer.scan(budget);
+        countActivity();
         return true;
     }
 
@@ -337,6 +349,11 @@ public final class Marker implements Tracer.Policy {
         long nowNs = context.loop().nanoTime();
         if (outbox != null) outbox.acknowledge(destination, token, nowNs);
         drainer.acknowledged(destination, token, nowNs);
+    }
+
+    /** G9: whether the barrier's queues are being emptied, so that it is worth waiting for room in them. */
+    public boolean isDraining() {
+        return !isConcluded && drainer.isMoving(context.loop().nanoTime());
     }
 
     public long residentBytes() {

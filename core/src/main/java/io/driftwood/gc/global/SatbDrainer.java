@@ -1,5 +1,6 @@
 package io.driftwood.gc.global;
 
+import io.driftwood.wire.LongQueue;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * G9: keeps the remote SATB queue short, however long a cycle lasts. When it is filling, a leader sends all of it as one
  * batch, and once that is acknowledged has the log drop it.
  *
+ * <p>G11: it also has the log sort the unsorted cuts, a slice at a time.
+ *
  * <p>It has an outbox of its own, which G5 does not look at: under load it may never be empty.
  */
 final class SatbDrainer {
@@ -21,6 +24,10 @@ final class SatbDrainer {
     private static final int BATCHES_IN_BOUND = 16;
 
     private static final int SLICE_REFS = 2048;
+    private static final long PATIENCE_NS = 1_000_000_000;
+
+    /** All that is on its way through the log may be applied in one turn. */
+    private static final int MAX_UNAPPLIED_REFS = 8 * SLICE_REFS;
 
     private final int shard;
     private final CycleState state;
@@ -38,6 +45,11 @@ final class SatbDrainer {
     private long queued;
     private long proposed;
 
+    /** How many of the unsorted cuts the log has been asked to sort. */
+    private long taken;
+
+    private long movedAtNs;
+
     SatbDrainer(int shard, CycleState state, GcLog log, GcContext context, GcCounters counters) {
         this.shard = shard;
         this.state = state;
@@ -49,11 +61,29 @@ final class SatbDrainer {
 
     void end() {
         outbox = null;
+        taken = 0;
     }
 
     /** Returns whether it did any work. It needs no TRACE: a shard takes marks as soon as its barrier is on. */
     boolean slice(long nowNs, Alarm alarm) {
         if (!state.phase().isMarking()) return false;
+        boolean took = proposeToSort();
+        return drainRemote(nowNs, alarm) || took;
+    }
+
+    boolean proposeToSort() {
+        LongQueue queue = state.unsortedCuts();
+        taken = Math.max(taken, queue.start());
+        if (taken == queue.end() || taken - queue.start() >= MAX_UNAPPLIED_REFS) return false;
+        Writer record = GcLogRecord.SORT_CUTS.begin(log, 16);
+        if (record == null) return false;
+        taken = Math.min(queue.end(), taken + Math.min(SLICE_REFS, context.settings().sliceWork()));
+        record.i64(state.cycle()).i64(taken);
+        log.endRecord();
+        return true;
+    }
+
+    private boolean drainRemote(long nowNs, Alarm alarm) {
         if ((outbox == null || state.remoteSatb().start() >= end) && isFilling()) beginBatch(nowNs);
         MarkOutbox marks = outbox;
         if (marks == null || state.remoteSatb().start() >= end || proposed == end) return false;
@@ -79,6 +109,7 @@ final class SatbDrainer {
         }
         queued = state.remoteSatb().start();
         proposed = queued;
+        movedAtNs = nowNs;
         end = state.remoteSatb().end();
     }
 
@@ -92,6 +123,11 @@ final class SatbDrainer {
     }
 
     void acknowledged(int destination, long token, long nowNs) {
-        if (outbox != null) outbox.acknowledge(destination, token, nowNs);
+        if (outbox != null && outbox.acknowledge(destination, token, nowNs)) movedAtNs = nowNs;
+    }
+
+    /** Whether the queues will soon be shorter. They won't if a shard that they have marks for is silent. */
+    boolean isMoving(long nowNs) {
+        return outbox == null || outbox.isEmpty() || nowNs - movedAtNs < PATIENCE_NS;
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.gc.shard;
 
+import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Bytes;
 import static io.driftwood.wire.Invariants.check;
 
@@ -103,9 +104,9 @@ public final class ShardCollector {
         if (leader != null) leader.local.export(ref);
     }
 
-    /** How many references the barrier has queued for other shards in this cycle. */
+    /** How many references the barrier has queued in this cycle. */
     public long remoteCuts() {
-        return state.remoteSatb().end();
+        return state.remoteSatb().end() + state.unsortedCuts().end();
     }
 
     /** G9: the share of its bound that their queue has reached. */
@@ -164,6 +165,7 @@ public final class ShardCollector {
             }
             case FREE -> freeLocally(record);
             case FORGET -> forgetBoundary();
+            case SORT_CUTS -> sortCuts(record);
             case SATB_TRIM -> satbTrimmed(record);
         }
         // A follower does this off the loop, where it keeps no request waiting.
@@ -227,6 +229,18 @@ public final class ShardCollector {
     private void addWords(Reader record, Bitmap bits) {
         if (record.i64() != state.cycle() || state.phase() != Phase.TRACING) return;
         for (int word = record.i32(); record.hasMore(); word++) bits.setAll(word, record.i64());
+    }
+
+    private void sortCuts(Reader record) {
+        if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
+        LongQueue queue = state.unsortedCuts();
+        long end = record.i64();
+        while (queue.start() < end) {
+            long ref = queue.get(queue.start());
+            // First, since the two queues share one bound.
+            queue.dropBefore(queue.start() + 1);
+            barrier.enqueue(ref);
+        }
     }
 
     private void satbTrimmed(Reader record) {
