@@ -280,6 +280,7 @@ final class RequestHandler {
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
+        if (!collector.admitsWrite(body.remaining())) return;
         if (!isHeldBack(client) && propose(id, client, body)) client.lastProposed = number;
     }
 

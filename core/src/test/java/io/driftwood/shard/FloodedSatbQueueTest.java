@@ -126,15 +126,15 @@ class FloodedSatbQueueTest {
     }
 
     @Test
-    @KnownBug("shuffled-wide-object")
     void theCycleSurvivesADozenSuchWritersAtOnce() {
         List<Client> writers =
                 IntStream.range(0, 12).mapToObj(_ -> new Client()).toList();
         rig.barrierOn(1);
-        for (int steps = 0; steps < 10; steps++) {
+        for (int steps = 0; steps < 100; steps++) {
             writers.forEach(Client::replaceAll);
             step(BATCHES_PER_STEP);
         }
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+        assertTrue(writers.stream().mapToLong(writer -> writer.written).sum() >= 18, "they go at about the pace of the marks");
     }
 }

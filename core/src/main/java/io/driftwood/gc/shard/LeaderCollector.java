@@ -39,6 +39,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     /** Of the remote SATB queue. Marks that keep pace leave it shorter. */
     private static final double BEHIND_FULLNESS = 0.25;
 
+    private static final int LARGE_WRITE_BYTES = 128 << 10;
     private static final double NEARLY_FULL = 0.8;
     private static final int MAX_UNAPPLIED_COMMANDS = 64;
 
@@ -232,6 +233,14 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         counters.slice(startNs, endNs, loop.cpuTime(endNs) - startCpuNs);
         if (pacer.mayRest()) alarm.ringWithin(REST_NS, endNs);
         return !pacer.mayRest();
+    }
+
+    /**
+     * G9. A large write may cut as many references as it brings, and enough of them at once would lose the cycle. So they wait
+     * while the barrier's queues are long, unless that would be to wait for a silent shard.
+     */
+    public boolean admitsWrite(int bytes) {
+        return bytes < LARGE_WRITE_BYTES || state.remoteSatbFullness() <= BEHIND_FULLNESS || !marker.isDraining();
     }
 
     /** Whether collection is what this shard is short of, so that more writes would lose a cycle or fill the heap. */
