@@ -233,6 +233,6 @@ final class MarkCost {
         public void fenced(ExpiredPrograms fence) {}
 
         @Override
-        public void freeing(long ref, boolean locally) {}
+        public void freeing(int word, long bits, boolean locally) {}
     }
 }
