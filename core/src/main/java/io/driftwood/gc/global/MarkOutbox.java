@@ -47,7 +47,6 @@ final class MarkOutbox {
      */
     private static final long SHORT_BATCH_GAP_NS = 500_000;
 
-    private static final long GAP_NS_PER_DESTINATION = 5_000;
     private static final int SHORT_BATCH_BURST = 16;
 
     private final int source;
@@ -230,7 +229,7 @@ open = Arrays.copyOf(open, 2 * shard);
             // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
             if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
             sendFirst(to, nowNs);
-            shortBatchesPaidToNs += Math.max(SHORT_BATCH_GAP_NS, GAP_NS_PER_DESTINATION * destinations.size());
+            shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
         }
         return resendNs / 2;
     }
