@@ -1,5 +1,7 @@
 package io.driftwood.gc;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,6 +25,7 @@ class WideObjectTest implements SatbBarrier.Listener {
     private int lookedUp;
     private int noted;
     private int markRoots;
+    private boolean isTraceAbandoned;
 
     @AfterEach
     void close() {
@@ -31,24 +34,33 @@ class WideObjectTest implements SatbBarrier.Listener {
 
     @Test
     void aLocalTraceOnlyNotesItsEdges() {
-        free(makeWidest());
+        free(make(1000));
         assertEquals(0, lookedUp);
-        assertEquals(ObjectLayout.MAX_REFS, noted);
+        assertEquals(1000, noted);
+        assertFalse(isTraceAbandoned);
+    }
+
+    @Test
+    void orGivesUpIfEvenThatWouldTakeLong() {
+        free(make(ObjectLayout.MAX_REFS));
+        assertEquals(0, lookedUp);
+        assertTrue(noted <= MAX_MARK_ROOTS && isTraceAbandoned);
     }
 
     @Test
     void theGlobalBarrierTakesItInPieces() {
-        int widest = makeWidest();
+        int widest = make(ObjectLayout.MAX_REFS);
         state.barrierOn(new GcCommand.BarrierOn(1, OutageBoundary.NONE, new int[] {1}));
         free(widest);
         assertTrue(markRoots <= MAX_MARK_ROOTS, markRoots + " at one go");
-        assertEquals(heap.slotCount(), state.markRoots().next(0, heap.slotCount()), "nor does a follower set any");
-        assertEquals(ObjectLayout.MAX_REFS, state.unsortedCuts().size());
+        int set = IntStream.range(0, heap.words()).map(word -> Long.bitCount(state.markRoots().word(word))).sum();
+        assertEquals(markRoots, set, "nor does a follower set more");
+        assertEquals(ObjectLayout.MAX_REFS - set, state.unsortedCuts().size());
     }
 
-    private int makeWidest() {
-        Writer image = new Writer().i64(ObjectLayout.header(0, ObjectLayout.MAX_REFS, 0, 0));
-        for (int field = 0; field < ObjectLayout.MAX_REFS; field++) image.i64(heap.create());
+    private int make(int width) {
+        Writer image = new Writer().i64(ObjectLayout.header(0, width, 0, 0));
+        for (int field = 0; field < width; field++) image.i64(heap.create());
         int slot = Refs.slot(heap.create());
         heap.replace(slot, image.array(), 0, image.length());
         return slot;
@@ -70,7 +82,9 @@ class WideObjectTest implements SatbBarrier.Listener {
     }
 
     @Override
-    public void onUnseenDeletes() {}
+    public void onUnseenDeletes() {
+        isTraceAbandoned = true;
+    }
 
     @Override
     public boolean isTracingLocally() {
