@@ -1,5 +1,7 @@
 package io.driftwood.simulator.timing;
 
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.simulator.cluster.SimulatedOperator;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
@@ -28,6 +30,7 @@ final class TimedCluster implements AutoCloseable {
     final Cluster cluster;
     final List<TimedPlanner> planners = new ArrayList<>();
     final List<SimulatedHost> plannerHosts = new ArrayList<>();
+    private final SimulatedNetwork net;
     private ReplanTimes times = new ReplanTimes();
 
     TimedCluster(int nodes, int plannerCount, int ordersPerNode, CostModel costs, long seed) {
@@ -53,7 +56,7 @@ final class TimedCluster implements AutoCloseable {
             UnaryOperator<Options> options,
             Tuning base) {
         SeededRandom random = new SeededRandom(seed);
-        SimulatedNetwork net = new SimulatedNetwork(world, random.split(), costs);
+        net = new SimulatedNetwork(world, random.split(), costs);
         Tuning tuning = base.withSync(costs.syncNs());
         cluster = new Cluster(world, net, random.split(), tuning, new ShadowShards(world, tuning.collector()), nodes);
         world.allowEvents(Long.MAX_VALUE);
@@ -82,6 +85,11 @@ final class TimedCluster implements AutoCloseable {
     /** At this rate in all, until the next call. */
     void offer(double replansPerS) {
         for (TimedPlanner planner : planners) planner.offer(replansPerS / planners.size());
+    }
+
+    /** Asks for a cycle, as an operator would. */
+    void collect() {
+        new SimulatedOperator(cluster, net, new SeededRandom(1)).ask(AdminCommand.COLLECT, "");
     }
 
     /** Returns what ended meanwhile. */

@@ -1,0 +1,42 @@
+package io.driftwood.simulator.timing;
+
+import static io.driftwood.simulator.world.World.MS;
+
+import io.driftwood.simulator.world.CostModel;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * How long a cycle over a small heap takes in a large simulated cluster, and what it costs replans. It is a measurement, not a
+ * test: journal/rationed-marks.md says how to run it.
+ */
+final class CycleLength {
+    private static final int ORDERS_PER_NODE = 1024;
+
+    private CycleLength() {}
+
+    /** The arguments are the nodes, and the replans a second for each, which may be 0. */
+    public static void main(String[] arguments) {
+        int nodes = Integer.parseInt(arguments[0]);
+        int rate = nodes * Integer.parseInt(arguments[1]);
+        try (var timed = new TimedCluster(nodes, nodes * 3 / 10, ORDERS_PER_NODE, CostModel.ORDINARY, 1)) {
+            // One that began while the heap was being loaded does not count.
+            await(timed, "IDLE");
+            if (rate > 0) timed.offer(rate);
+            timed.run(800 * MS); // for routes to settle
+            await(timed, "IDLE");
+            timed.collect();
+            await(timed, "MARK");
+            long before = timed.cluster.fullCycles();
+            while (timed.cluster.fullCycles() == before) {
+                ReplanTimes times = timed.run(50 * MS);
+                if (rate > 0) System.out.printf(Locale.ROOT, "%.1f/%.1f ", times.doneMs(50), times.doneMs(99));
+            }
+            System.out.println("The cycle took " + Objects.requireNonNull(timed.cluster.cycle()).lastCycleMs() + " ms.");
+        }
+    }
+
+    private static void await(TimedCluster timed, String phase) {
+        while (!Objects.requireNonNull(timed.cluster.cycle()).phase().equals(phase)) timed.run(MS);
+    }
+}
