@@ -1,5 +1,6 @@
 package io.driftwood.torture;
 
+import io.driftwood.torture.fault.ChurnScenario;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
@@ -152,6 +153,8 @@ final class Round {
         if (scenario == Scenario.DEAD_PROGRAM)
             new DeadProgramScenario(poller, recorder, context.access(), context.random())
                     .perform(context.workers().getFirst());
+        if (scenario == Scenario.CHURN)
+            new ChurnScenario(context.testbed(), poller, recorder, context.access()).perform(context.workers().getFirst());
         if (scenario == Scenario.COORDINATOR_LINK_CUT)
             new CoordinatorLinkCut(context.testbed(), poller, recorder, context.random()).perform();
         if (scenario == Scenario.COORDINATOR_CUT)
@@ -190,7 +193,7 @@ final class Round {
     }
 
     private long leaseMs() {
-        if (scenario == Scenario.DEAD_PROGRAM) return ClusterAccess.DEFAULT_LEASE;
+        if (scenario == Scenario.DEAD_PROGRAM || scenario == Scenario.CHURN) return ClusterAccess.DEFAULT_LEASE;
         return scenario == Scenario.PROGRAM_OUTAGE ? FixtureManager.LONG_LEASE_MS : LeaseCheck.LEASE_MS;
     }
 

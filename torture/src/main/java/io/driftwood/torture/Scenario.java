@@ -30,6 +30,8 @@ enum Scenario {
     DEPARTURES,
     /** A hostile client sends few bytes that cost much. */
     COSTLY_ATTACKS,
+    /** Nodes keep restarting and programs keep dying, while the heap is tight. */
+    CHURN,
     COORDINATOR_CUT,
     TICKETS,
     RESTORE,
@@ -39,7 +41,7 @@ enum Scenario {
 
     /** These are played only when they are named. They bring their own faults, and have no calm spell. */
     static List<Scenario> onRequest() {
-        return List.of(COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS);
+        return List.of(CHURN, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS);
     }
 
     boolean hasCalmSpell() {
@@ -52,7 +54,7 @@ enum Scenario {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case OVERLOAD, LARGE_HEAP, DEPARTURES, COSTLY_ATTACKS -> 0;
+            case OVERLOAD, LARGE_HEAP, DEPARTURES, COSTLY_ATTACKS, CHURN -> 0;
             case MID_COMMIT, DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS ->
                 0;
         };

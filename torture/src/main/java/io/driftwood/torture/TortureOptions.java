@@ -69,7 +69,7 @@ public record TortureOptions(
                                         Scenario.LARGE_HEAP,
                                         Scenario.DEPARTURES,
                                         Scenario.COSTLY_ATTACKS,
-                                        Scenario.COORDINATOR_CUT,
+                                        Scenario.CHURN, Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
                                         Scenario.RESTORE,
                                         Scenario.NEW_CREDENTIALS)
