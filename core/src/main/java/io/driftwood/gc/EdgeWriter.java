@@ -1,12 +1,12 @@
 package io.driftwood.gc;
 
-import io.driftwood.wire.Writer;
-import java.util.Arrays;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**

@@ -8,8 +8,6 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
-import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,16 +1,15 @@
 package io.driftwood.gc;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +52,9 @@ class WideObjectTest implements SatbBarrier.Listener {
         state.barrierOn(new GcCommand.BarrierOn(1, OutageBoundary.NONE, new int[] {1}));
         free(widest);
         assertTrue(markRoots <= MAX_MARK_ROOTS, markRoots + " at one go");
-        int set = IntStream.range(0, heap.words()).map(word -> Long.bitCount(state.markRoots().word(word))).sum();
+        int set = IntStream.range(0, heap.words())
+                .map(word -> Long.bitCount(state.markRoots().word(word)))
+                .sum();
         assertEquals(markRoots, set, "nor does a follower set more");
         assertEquals(ObjectLayout.MAX_REFS - set, state.unsortedCuts().size());
     }

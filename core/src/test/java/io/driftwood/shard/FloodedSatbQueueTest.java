@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.Phase;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -135,6 +134,8 @@ class FloodedSatbQueueTest {
             step(BATCHES_PER_STEP);
         }
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
-        assertTrue(writers.stream().mapToLong(writer -> writer.written).sum() >= 18, "they go at about the pace of the marks");
+        assertTrue(
+                writers.stream().mapToLong(writer -> writer.written).sum() >= 18,
+                "they go at about the pace of the marks");
     }
 }

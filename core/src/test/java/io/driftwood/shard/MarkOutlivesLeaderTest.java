@@ -1,15 +1,15 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Op;
-import io.driftwood.wire.Writer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

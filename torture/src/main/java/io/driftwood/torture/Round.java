@@ -1,10 +1,10 @@
 package io.driftwood.torture;
 
-import io.driftwood.torture.fault.ChurnScenario;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.ChurnScenario;
 import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.CoordinatorLinkCut;
 import io.driftwood.torture.fault.CostlyAttacks;
@@ -154,7 +154,8 @@ final class Round {
             new DeadProgramScenario(poller, recorder, context.access(), context.random())
                     .perform(context.workers().getFirst());
         if (scenario == Scenario.CHURN)
-            new ChurnScenario(context.testbed(), poller, recorder, context.access()).perform(context.workers().getFirst());
+            new ChurnScenario(context.testbed(), poller, recorder, context.access())
+                    .perform(context.workers().getFirst());
         if (scenario == Scenario.COORDINATOR_LINK_CUT)
             new CoordinatorLinkCut(context.testbed(), poller, recorder, context.random()).perform();
         if (scenario == Scenario.COORDINATOR_CUT)

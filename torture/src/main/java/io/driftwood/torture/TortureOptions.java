@@ -69,7 +69,8 @@ public record TortureOptions(
                                         Scenario.LARGE_HEAP,
                                         Scenario.DEPARTURES,
                                         Scenario.COSTLY_ATTACKS,
-                                        Scenario.CHURN, Scenario.COORDINATOR_CUT,
+                                        Scenario.CHURN,
+                                        Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
                                         Scenario.RESTORE,
                                         Scenario.NEW_CREDENTIALS)

@@ -1,6 +1,5 @@
 package io.driftwood.gc.global;
 
-import java.util.Objects;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.GcContext;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** G4: one leader's marks for other shards in one cycle, batched by destination and resent until acknowledged. */
@@ -99,7 +99,8 @@ final class MarkOutbox {
         final ArrayDeque<MarkBatch> inFlight = new ArrayDeque<>();
 
         /** As it was when this began to wait. */
-        @Nullable Link firstHop;
+        @Nullable
+        Link firstHop;
 
         boolean isWaiting;
         boolean isFilled;
@@ -164,9 +165,9 @@ final class MarkOutbox {
     private Destination addDestination(int shard) {
         check(shard != source, "G4: only marks for other shards are sent");
         if (shard >= byShard.length) {
-byShard = Arrays.copyOf(byShard, 2 * shard);
-open = Arrays.copyOf(open, 2 * shard);
-}
+            byShard = Arrays.copyOf(byShard, 2 * shard);
+            open = Arrays.copyOf(open, 2 * shard);
+        }
         Destination to = new Destination(shard);
         byShard[shard] = to;
         destinations.add(to);

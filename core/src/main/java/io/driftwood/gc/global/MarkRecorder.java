@@ -11,7 +11,6 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Writer;
-import java.util.function.IntToLongFunction;
 
 /**
  * Puts one leader's mark bits into the log, so that the mark outlives it. Now and then it logs its progress (G10):

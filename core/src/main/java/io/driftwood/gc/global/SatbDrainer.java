@@ -1,12 +1,12 @@
 package io.driftwood.gc.global;
 
-import io.driftwood.wire.LongQueue;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
 import io.driftwood.gc.GcLog;
 import io.driftwood.gc.GcLogRecord;
 import io.driftwood.platform.Alarm;
+import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,8 @@ final class SatbDrainer {
         if (taken == queue.end() || taken - queue.start() >= MAX_UNAPPLIED_REFS) return false;
         Writer record = GcLogRecord.SORT_CUTS.begin(log, 16);
         if (record == null) return false;
-        taken = Math.min(queue.end(), taken + Math.min(SLICE_REFS, context.settings().sliceWork()));
+        taken = Math.min(
+                queue.end(), taken + Math.min(SLICE_REFS, context.settings().sliceWork()));
         record.i64(state.cycle()).i64(taken);
         log.endRecord();
         return true;

@@ -1,7 +1,5 @@
 package io.driftwood.gc.shard;
 
-import io.driftwood.wire.LongQueue;
-import io.driftwood.wire.Bytes;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
@@ -19,6 +17,8 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RefWord;

@@ -12,27 +12,26 @@ import io.driftwood.gc.TurnBudget;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.storage.SteppedLoop;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ShardMarkMessage;
-import io.driftwood.wire.RefWord;
-import io.driftwood.wire.SizeClasses;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import io.driftwood.storage.SteppedLoop;
-import java.lang.management.ManagementFactory;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * What the global mark alone costs, on the benchmark's graph: four shards of three members take turns on one thread, with no
@@ -71,7 +70,11 @@ final class MarkCost {
         long[] orders = new long[ORDERS];
         Arrays.setAll(orders, i -> leader(1 + i / PAGE_ORDERS % SHARDS).blank());
         for (long i = 0; i < ORDERS; i++) plan(orders[(int) (i * 2654435761L % ORDERS)]);
-        Arrays.setAll(pages, i -> fill(leader(1 + i % SHARDS).heap.create(), Arrays.copyOfRange(orders, i * PAGE_ORDERS, (i + 1) * PAGE_ORDERS)));
+        Arrays.setAll(
+                pages,
+                i -> fill(
+                        leader(1 + i % SHARDS).heap.create(),
+                        Arrays.copyOfRange(orders, i * PAGE_ORDERS, (i + 1) * PAGE_ORDERS)));
     }
 
     private void plan(long order) {
@@ -79,7 +82,8 @@ final class MarkCost {
         part[0] = order;
         for (int i = 1; i < part.length; i++) {
             int near = Refs.shard(part[PARENT[i]]);
-            part[i] = leader(random.nextInt(10) < 3 ? 1 + (near + random.nextInt(SHARDS - 1)) % SHARDS : near).blank();
+            part[i] = leader(random.nextInt(10) < 3 ? 1 + (near + random.nextInt(SHARDS - 1)) % SHARDS : near)
+                    .blank();
         }
         fill(order, part[1]);
         fill(part[1], order, part[2], part[6]);
@@ -100,14 +104,17 @@ final class MarkCost {
     private void mark(long cycle) {
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         command(new GcCommand.BarrierOn(cycle, OutageBoundary.NONE, shards));
-        for (long page : pages) leader(Refs.shard(page)).collector.receiveMarks(cycle, new long[] {page}, 1, 0, () -> {});
+        for (long page : pages)
+            leader(Refs.shard(page)).collector.receiveMarks(cycle, new long[] {page}, 1, 0, () -> {});
         command(new GcCommand.Trace(cycle, ExpiredPrograms.NONE));
         while (!leaders.stream().allMatch(leader -> leader.collector.marker.isPassive())) turn();
         long tookNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
         command(new GcCommand.Sweep(cycle));
         for (int i = 0; i < 2000; i++) turn();
         int live = ORDERS * PARENT.length + pages.length + terminals.length;
-        check(leaders.stream().mapToInt(leader -> leader.heap.objects()).sum() == live, "just the live objects are left");
+        check(
+                leaders.stream().mapToInt(leader -> leader.heap.objects()).sum() == live,
+                "just the live objects are left");
         System.out.printf(Locale.ROOT, "%.1f ", (double) tookNs / live);
     }
 
@@ -146,7 +153,9 @@ final class MarkCost {
         /** A quarter of the heap is garbage. */
         long blank() {
             RefWord leased = heap.lease(SizeClasses.of(64), 1);
-            return random.nextInt(4) == 0 ? blank() : leased.ref(heap.shard(), Long.numberOfTrailingZeros(leased.mask()));
+            return random.nextInt(4) == 0
+                    ? blank()
+                    : leased.ref(heap.shard(), Long.numberOfTrailingZeros(leased.mask()));
         }
 
         void turn() {
@@ -156,7 +165,12 @@ final class MarkCost {
                 LeaderCollector source = leader(marks.source()).collector;
                 long cycle = marks.cycle();
                 long token = marks.token();
-                collector.receiveMarks(cycle, marks.refs(), marks.count(), 0, () -> source.marksAcknowledged(heap.shard(), cycle, token));
+                collector.receiveMarks(
+                        cycle,
+                        marks.refs(),
+                        marks.count(),
+                        0,
+                        () -> source.marksAcknowledged(heap.shard(), cycle, token));
             }
             inbox.truncate(0);
             for (Reader all = new Reader().wrap(records.array(), 0, records.length()); all.hasMore(); ) {

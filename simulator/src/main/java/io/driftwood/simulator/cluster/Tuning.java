@@ -78,6 +78,13 @@ public record Tuning(
         return new Tuning(memoryLimitBytes, longTurnNs, diskNs, directory, slow, replication, storage, budgetBytes);
     }
 
+    /** Each node's cache of entries is allocated at once, which is too much for one JVM with 1,000 nodes. */
+    public Tuning withEntryCache(int bytes) {
+        var smaller = replication.withSizes(
+                replication.appendBytes(), replication.checkpointLogBytes(), replication.chunkBytes(), bytes);
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, smaller, storage, budgetBytes);
+    }
+
     public Tuning withMemory(long limitBytes) {
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }

@@ -1,7 +1,5 @@
 package io.driftwood.simulator.timing;
 
-import io.driftwood.wire.AdminCommand;
-import io.driftwood.simulator.cluster.SimulatedOperator;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
@@ -9,6 +7,7 @@ import io.driftwood.client.Options;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.CostModel;
 import io.driftwood.simulator.world.InvariantViolation;
@@ -16,6 +15,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

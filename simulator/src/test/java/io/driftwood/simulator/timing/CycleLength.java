@@ -1,5 +1,6 @@
 package io.driftwood.simulator.timing;
 
+import io.driftwood.simulator.cluster.Tuning;
 import static io.driftwood.simulator.world.World.MS;
 
 import io.driftwood.simulator.world.CostModel;
@@ -19,7 +20,8 @@ final class CycleLength {
     public static void main(String[] arguments) {
         int nodes = Integer.parseInt(arguments[0]);
         int rate = nodes * Integer.parseInt(arguments[1]);
-        try (var timed = new TimedCluster(nodes, nodes * 3 / 10, ORDERS_PER_NODE, CostModel.ORDINARY, 1)) {
+        Tuning tuning = Tuning.PRODUCTION.withEntryCache(1 << 20);
+        try (var timed = new TimedCluster(nodes, nodes * 3 / 10, ORDERS_PER_NODE, CostModel.ORDINARY, 1, options -> options, tuning)) {
             // One that began while the heap was being loaded does not count.
             await(timed, "IDLE");
             if (rate > 0) timed.offer(rate);
@@ -32,7 +34,8 @@ final class CycleLength {
                 ReplanTimes times = timed.run(50 * MS);
                 if (rate > 0) System.out.printf(Locale.ROOT, "%.1f/%.1f ", times.doneMs(50), times.doneMs(99));
             }
-            System.out.println("The cycle took " + Objects.requireNonNull(timed.cluster.cycle()).lastCycleMs() + " ms.");
+            System.out.println("The cycle took "
+                    + Objects.requireNonNull(timed.cluster.cycle()).lastCycleMs() + " ms.");
         }
     }
 

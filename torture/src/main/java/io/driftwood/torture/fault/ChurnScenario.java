@@ -1,6 +1,5 @@
 package io.driftwood.torture.fault;
 
-import io.driftwood.wire.AdminCommand; import io.driftwood.wire.ClusterStatus; 
 import io.driftwood.torture.load.Ballast;
 import io.driftwood.torture.load.ClusterAccess;
 import io.driftwood.torture.load.StatusPoller;
@@ -10,6 +9,8 @@ import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,8 @@ public record ChurnScenario(Testbed testbed, StatusPoller poller, Recorder recor
             ballast.turnOver(LIFE_S);
             long cycles = poller.last().fullCycles();
             Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "churn", program.name());
-            Recorder.Entry scenario = recorder.begin(LoadNames.WATCH, "tight-heap", "").shard(shard.id());
+            Recorder.Entry scenario =
+                    recorder.begin(LoadNames.WATCH, "tight-heap", "").shard(shard.id());
             for (int step = 0; step < STEPS; step++) {
                 BooleanSupplier going = StatusPoller.within(STEP_MS);
                 if (step % STEPS_PER_DEATH == 0) kill(program, dead);
