@@ -308,7 +308,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [running-program-snapshot](running-program-snapshot.md) | a program that was left running while every node went back to a snapshot was answered from the past | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stopped cycles | fixed |
-| [shuffled-wide-object](shuffled-wide-object.md) | shuffling the references of a very wide object often enough makes cycles give up | **open** |
+| [shuffled-wide-object](shuffled-wide-object.md) | shuffling the references of a very wide object often enough makes cycles give up | fixed |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [slow-adoption](slow-adoption.md) | a coordinator that was slow to begin took running nodes for missing | fixed |
@@ -324,5 +324,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | an assumption |
 | [wrong-cluster-command](wrong-cluster-command.md) | an operator's command went to another cluster, which had taken a node's address | fixed |
-| [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
+| [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

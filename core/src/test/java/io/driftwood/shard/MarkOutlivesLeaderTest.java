@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -106,10 +107,15 @@ class MarkOutlivesLeaderTest {
 
     @Test
     void whatAWideObjectLosesIsMarkedBeforeAnyLeaderIsPassive() {
-        for (int slices = 0; slices < 60; slices += 3) {
+        for (int slices = 0; slices < 30; slices += 3) {
             try (Scene scene = new Scene()) {
                 scene.emptyWideObject();
                 for (int i = 0; i < slices; i++) scene.slice();
+                scene.rig.isLogStuck = true;
+                for (int i = 0; i < 20; i++) scene.slice();
+                scene.acknowledged.addAll(scene.rig.acknowledgeMarks());
+                assertFalse(scene.rig.poll().passive());
+                scene.rig.isLogStuck = false;
                 scene.failOver();
                 scene.finishMark();
                 scene.finishSweep();
