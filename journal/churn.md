@@ -44,6 +44,9 @@ But a cycle needs only the programs that it lists at ROOTS. So one cycle now wai
 The price is that no partial cycle runs meanwhile, so young garbage piles up too. Where a shard has no room for 30 s of allocation, the cycle does not wait, until room has been short for a whole lease.
 With several programs within their minimum, room is kept for three such waits, since a new coordinator starts every lease again. The wait is left out of the length of a cycle by which the forecast looks ahead.
 
+Torture's `churn` scenario failed its first run (seed 377571), which the scene had not. Allocation was estimated as objects times their mean size. There the old objects have 65 KB and the young 64 bytes,
+so the wait seemed unaffordable, began 30 s late, and the shard was full for its last 4 s. It is now the sum of the rises in a shard's size.
+
 A program with a lease of its own is waited for only if that will end within the default minimum. Beside any other, partial cycles go on as before.
 
 ## What is left

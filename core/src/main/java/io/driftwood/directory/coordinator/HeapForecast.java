@@ -23,8 +23,6 @@ final class HeapForecast {
 
     private static final class SizeHistory {
         final long[] bytes = new long[SAMPLES];
-        final long[] allocated = new long[SAMPLES];
-        long objects;
         long firstBytes;
         long limitBytes;
         int leader;
@@ -63,7 +61,6 @@ final class HeapForecast {
         sampledAtNs[slot(0)] = nowNs;
         for (SizeHistory shard : shards.values()) {
             shard.bytes[slot(0)] = shard.bytes[slot(1)];
-            shard.allocated[slot(0)] = shard.allocated[slot(1)];
             shard.isRefusing = false;
         }
     }
@@ -73,13 +70,10 @@ final class HeapForecast {
         if (shard == null) {
             shard = new SizeHistory();
             Arrays.fill(shard.bytes, stats.bytes());
-            Arrays.fill(shard.allocated, stats.allocated());
             shard.firstBytes = stats.bytes();
             shards.put(id, shard);
         }
         shard.bytes[slot(0)] = stats.bytes();
-        shard.allocated[slot(0)] = stats.allocated();
-        shard.objects = stats.objects();
         // Each member has a count of its own.
         shard.isRefusing = leader == shard.leader && stats.refusedAllocations() > shard.refusals;
         if (shard.isRefusing) shard.refusedAtNs = sampledAtNs[slot(0)];
@@ -132,10 +126,14 @@ final class HeapForecast {
     boolean hasRoomWithoutCycles(long spanNs) {
         int age = ageOf(spanNs);
         double stretch = (double) spanNs / Math.max(1, elapsedNs(age));
-        return shards.values().stream().allMatch(shard -> {
-            double objects = stretch * (shard.allocated[slot(0)] - shard.allocated[slot(age)]);
-            return shard.bytes[slot(0)] * (1 + objects / Math.max(1, shard.objects)) < shard.limitBytes;
-        });
+        return shards.values().stream().allMatch(shard -> shard.bytes[slot(0)] + stretch * rises(shard, age) < shard.limitBytes);
+    }
+
+    /** About what it has allocated since the sample of that age. A count of objects would not do, since the young may be far smaller than the old. */
+    private long rises(SizeHistory shard, int age) {
+        long sum = 0;
+        for (int i = 0; i < age; i++) sum += Math.max(0, shard.bytes[slot(i)] - shard.bytes[slot(i + 1)]);
+        return sum;
     }
 
     boolean hasRefusedWithin(int id, long spanNs) {
