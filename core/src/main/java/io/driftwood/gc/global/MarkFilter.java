@@ -11,43 +11,28 @@ import java.util.Arrays;
 final class MarkFilter {
     private final long[] pairs;
 
+    /** Only so that the compiler cannot drop the loads that {@link #fetch} makes. */
+    long fetched;
+
     MarkFilter(int size) {
         pairs = new long[2 * size];
     }
 
-    /** Leaves only those that are not repeats at the start of the array, and returns how many they are. */
-    int dropRepeats(long[] refs, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            long ref = refs[i];
-            refs[kept] = ref;
-            kept += 1 + (int) see(ref);
-        }
-        return kept;
+    /** Brings their pairs into the cache, all at once. */
+    void fetch(long[] refs, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += pairs[pair(refs[i])];
+        fetched = sum;
     }
 
     boolean isRepeat(long ref) {
-        return see(ref) != 0;
-    }
-
-    /** Returns -1 for a repeat, and otherwise 0. That is a toss-up, so nothing here branches on it. */
-    private long see(long ref) {
         int at = pair(ref);
-        long first = pairs[at];
-        long second = pairs[at + 1];
-        long isFirst = isZero(first ^ ref);
-        long isRepeat = isFirst | isZero(second ^ ref);
-        pairs[at] = choose(isRepeat, ref, first);
-        pairs[at + 1] = choose(isFirst, second, choose(isRepeat, first, ref));
-        return isRepeat;
-    }
-
-    private static long isZero(long value) {
-        return ~(value | -value) >> 63;
-    }
-
-    private static long choose(long mask, long ifSet, long ifClear) {
-        return ifClear ^ ((ifSet ^ ifClear) & mask);
+        long hub = pairs[at];
+        if (hub == ref) return true;
+        boolean repeat = pairs[at + 1] == ref;
+        if (repeat) pairs[at] = ref;
+        pairs[at + 1] = repeat ? hub : ref;
+        return repeat;
     }
 
     private int pair(long ref) {

@@ -187,10 +187,9 @@ public final class Marker implements Tracer.Policy {
 
     @Override
     public void remote(long[] refs, int count) {
-        MarkOutbox marks = outbox;
-        if (marks == null || isConcluded) return;
-        for (int i = 0, news = filter.dropRepeats(refs, count); i < news; i++)
-            if (state.takesPart(Refs.shard(refs[i]))) marks.add(refs[i], hops);
+        if (isConcluded) return;
+        filter.fetch(refs, count);
+        for (int i = 0; i < count; i++) remote(refs[i]);
     }
 
     /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
