@@ -52,10 +52,10 @@ public final class Tracer {
     private final Bitmap scanned = new Bitmap();
 
     /** Every word that has a grey object, and perhaps others. */
-    private final WordSet greyWords = new WordSet();
+    private final GreyWords greyWords = new GreyWords();
 
-    /** The word at which the search for grey objects goes on, or {@link WordSet#NONE} if there are none. */
-    private int cursor = WordSet.NONE;
+    /** The word at which the search for grey objects goes on, or {@link GreyWords#NONE} if there are none. */
+    private int cursor = GreyWords.NONE;
 
     /** The words whose roots have been taken, and how many there were to take. Any later one has only new objects. */
     private int takenWords = ALL_TAKEN;
@@ -126,7 +126,7 @@ public final class Tracer {
     }
 
     public boolean hasGrey() {
-        return cursor != WordSet.NONE || isInWide();
+        return cursor != GreyWords.NONE || isInWide();
     }
 
     public boolean hasTakenRoots() {
@@ -213,7 +213,7 @@ public final class Tracer {
         int count = 0;
         for (int word = cursor, words = 0; count < most && words < most; words++) {
             word = greyWords.next(word);
-            if (word == WordSet.NONE) break;
+            if (word == GreyWords.NONE) break;
             long grey = marked.word(word) & ~scanned.word(word);
             long left = grey;
             for (; left != 0 && count < most; left &= left - 1)

@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
@@ -34,11 +34,12 @@ class MarkOutlivesLeaderTest {
         final Set<Long> acknowledged = new HashSet<>();
 
         Scene() {
-            long[] fields = new long[WIDTH];
+            // The nulls make its scan last longer than it takes to log progress.
+            long[] fields = new long[3 * WIDTH];
             for (int i = 0; i < WIDTH; i++) {
                 long far = Refs.of(Rig.OTHER_SHARD, i, 1);
                 remote.add(far);
-                fields[i] = keep(rig.allocate(keep(rig.allocate(far))));
+                fields[3 * i] = keep(rig.allocate(keep(rig.allocate(far))));
                 if (i % 10 == 0) rig.allocate();
             }
             wide = keep(rig.allocate(fields));

@@ -126,7 +126,8 @@ final class HeapForecast {
     boolean hasRoomWithoutCycles(long spanNs) {
         int age = ageOf(spanNs);
         double stretch = (double) spanNs / Math.max(1, elapsedNs(age));
-        return shards.values().stream().allMatch(shard -> shard.bytes[slot(0)] + stretch * rises(shard, age) < shard.limitBytes);
+        return shards.values().stream()
+                .allMatch(shard -> shard.bytes[slot(0)] + stretch * rises(shard, age) < shard.limitBytes);
     }
 
     /** About what it has allocated since the sample of that age. A count of objects would not do, since the young may be far smaller than the old. */

@@ -1,8 +1,8 @@
 package io.driftwood.simulator.timing;
 
-import io.driftwood.simulator.cluster.Tuning;
 import static io.driftwood.simulator.world.World.MS;
 
+import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.CostModel;
 import java.util.Locale;
 import java.util.Objects;
@@ -21,25 +21,20 @@ final class CycleLength {
         int nodes = Integer.parseInt(arguments[0]);
         int rate = nodes * Integer.parseInt(arguments[1]);
         Tuning tuning = Tuning.PRODUCTION.withEntryCache(1 << 20);
-        try (var timed = new TimedCluster(nodes, nodes * 3 / 10, ORDERS_PER_NODE, CostModel.ORDINARY, 1, options -> options, tuning)) {
-            // One that began while the heap was being loaded does not count.
-            await(timed, "IDLE");
+        try (var timed = new TimedCluster(
+                nodes, nodes * 3 / 10, ORDERS_PER_NODE, CostModel.ORDINARY, 1, options -> options, tuning)) {
             if (rate > 0) timed.offer(rate);
-            timed.run(800 * MS); // for routes to settle
-            await(timed, "IDLE");
-            timed.collect();
-            await(timed, "MARK");
-            long before = timed.cluster.fullCycles();
-            while (timed.cluster.fullCycles() == before) {
-                ReplanTimes times = timed.run(50 * MS);
-                if (rate > 0) System.out.printf(Locale.ROOT, "%.1f/%.1f ", times.doneMs(50), times.doneMs(99));
+            // The first may have begun while the heap was being loaded, and routes take a while to settle.
+            timed.run(700 * MS);
+            for (int cycle = 0; cycle < 2; cycle++) {
+                timed.collect();
+                for (long before = timed.cluster.fullCycles(); timed.cluster.fullCycles() == before; ) {
+                    ReplanTimes times = timed.run(50 * MS);
+                    if (rate > 0) System.out.printf(Locale.ROOT, "%.1f/%.1f ", times.doneMs(50), times.doneMs(99));
+                }
             }
             System.out.println("The cycle took "
                     + Objects.requireNonNull(timed.cluster.cycle()).lastCycleMs() + " ms.");
         }
-    }
-
-    private static void await(TimedCluster timed, String phase) {
-        while (!Objects.requireNonNull(timed.cluster.cycle()).phase().equals(phase)) timed.run(MS);
     }
 }

@@ -2,8 +2,8 @@ package io.driftwood.gc;
 
 import java.util.Arrays;
 
-/** A set of the words of a bitmap. It has a summary, so that the next member is found quickly however few there are. */
-final class WordSet {
+/** The words that a trace has yet to look at. It has a summary, so that the next member is found quickly however few there are. */
+final class GreyWords {
     static final int NONE = -1;
 
     private long[] members = {};
