@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
@@ -66,6 +68,7 @@ final class Prefetcher {
                     note(request.i64());
                     addImage(request);
                 }
+                case PUTS -> addPuts(request);
                 case GET_REF -> addRefField(request, 0);
                 case SET_REF, SWAP_REF, EXPECT_REF -> addRefField(request, 8);
                 case CAS_REF -> addRefField(request, 16);
@@ -93,6 +96,21 @@ final class Prefetcher {
                         SWAP_ENTRY -> addTarget(request, request.remaining() - 8);
                 default -> request.skip(request.remaining());
             }
+        }
+    }
+
+    private void addPuts(Reader request) {
+        while (request.hasMore() && count < MAX_OBJECTS) {
+            note(request.i64());
+            addImage(request);
+        }
+    }
+
+    /** Notes the blanks that the body of a DELIVER frame will fill. It has been checked. */
+    void addDeliveries(Reader body) {
+        for (DeliverMessage.read(body); body.hasMore() && count < MAX_OBJECTS; ) {
+            int at = body.position();
+            if (DeliveryKind.skip(body) == DeliveryKind.OBJECT) note(Bytes.i64(body.array(), at + 1));
         }
     }
 

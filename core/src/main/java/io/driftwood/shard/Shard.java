@@ -210,6 +210,7 @@ public final class Shard implements StateMachine {
             if (kind == RecordKind.WRITE) state.prefetcher.add(record, Long.BYTES + WriteMessage.HEAD_BYTES);
             else if (kind == RecordKind.WRITE_WITH_TOKEN)
                 state.prefetcher.add(record, Long.BYTES + Integer.BYTES + WriteMessage.HEAD_BYTES);
+            else if (kind == RecordKind.DELIVER) state.prefetcher.addDeliveries(record);
         }
         state.prefetcher.fetch();
     }
