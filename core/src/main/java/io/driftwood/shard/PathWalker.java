@@ -122,6 +122,7 @@ final class PathWalker {
      * whenever it is read, so the program can ask for it next, as if it were on another shard.
      */
     private boolean isLeftForLater(long ref, int edge) {
+        if (results.wouldFit(ObjectLayout.MAX_BYTES + BARE_EDGES_BYTES)) return false;
         boolean isPlainEnd =
                 PathLayout.times(path, edge) == 1 && PathLayout.end(path, edge) == edge + PathLayout.EDGE_BYTES;
         if (!isPlainEnd || frame == FrameKind.WRITE || !heap.contains(ref)) return false;
@@ -139,14 +140,18 @@ final class PathWalker {
         state.mutator.checkSettled(ref, ObjectLayout.type(header));
         if (!Mutator.isReadable(ObjectLayout.type(header))) return absent();
         int replyAt = results.plain().bool(true).length();
-        image(slot);
+        image(slot, header);
         return ~replyAt;
     }
 
     /** What a program may see of an object. */
     void image(int slot) {
+        image(slot, heap.header(slot));
+    }
+
+    private void image(int slot, long header) {
         if (state.locks.hasAdds()) state.locks.checkNoAdds(heap.refAt(slot), LockTable.ALL_LONGS);
-        if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
+        if (ObjectLayout.type(header) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
         else results.image(slot);
     }
 
