@@ -15,6 +15,7 @@ which would have undone other transactions' adds.
 | New codes for each guard and edit | The operations' own | One codec, one prefetcher and one model. A target costs 8 bytes for each edit. |
 | Edits of one object in ascending order of field or key | In the program's order | The paper had forgotten `GROW`, and a table's capacity depends on the order: to remove and then add fits a full leaf. An object whose shape changes is edited in a copy (`StagedImage`), which is what a batch does anyway. |
 | A prepare stores its edits | It stores its effects | Otherwise the decision would repeat the first pass, and its time would not be bounded by the bytes that are kept. |
+| A reply of one byte | Five: the outcome, and a length of 0 | The other four are a three-hundredth of a replan's bytes, and every request is answered in one way. |
 | A new frame for deliveries | The old one | A put is copied with one byte before it. The leader has to visit each anyway, to export what it points to. |
 
 ## What a prepare pins
@@ -22,7 +23,7 @@ which would have undone other transactions' adds.
 The references that its effects will store are roots at each trace's first instant. I expected to need the barrier when they go, as the outbox does, and found no case for it.
 Nobody can read a prepared reference, and one that is prepared after TRACE is only a program's store.
 
-A prepared image of 200,000 references would have put them all in the remote queue at TRACE, as [collector-5](bugs/collector-5.md) once did. So a wide image pins only what its locked object lacks, by `KeptRefs`.
+A prepared image of 200,000 references would have put them all in the remote queue at TRACE, as [collector-5](bugs/collector-5.md) once did. So an image pins only what its locked object lacks, by `KeptRefs`.
 
 I considered keeping the effects as an object in the heap, to be traced in slices and counted against the limit. But a request can be larger than an object, and a full heap would again need an
 [overdraft](bugs/unlinking-when-full.md) to unlink anything. They are on the Java heap, within the old bound of 8 MiB of large ones for each shard.

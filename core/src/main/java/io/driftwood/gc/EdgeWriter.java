@@ -74,15 +74,14 @@ public final class EdgeWriter {
     }
 
     /**
-     * X5: gives the references of an image that is to replace an object's, and that object can't change meanwhile. If it is wide, most of
+     * X5: gives the references of an image that is to replace an object's, and that object can't change meanwhile. Most of
      * those that it has already are left out, since it keeps them itself.
      */
     public void forEachNewRef(long object, byte[] image, int at, LongConsumer each) {
         int count = ObjectLayout.refs(Bytes.i64(image, at));
         int slot = Refs.slot(object);
-        KeptRefs kept = Tracer.scansInPieces(count) && heap.contains(object)
-                ? new KeptRefs(field -> heap.getRef(slot, field), refCount(slot), count)
-                : null;
+        KeptRefs kept =
+                heap.contains(object) ? new KeptRefs(field -> heap.getRef(slot, field), refCount(slot), count) : null;
         for (int field = count - 1; field >= 0; field--) {
             long ref = refIn(image, at, field);
             if (ref != Refs.NULL && (kept == null || !kept.has(field, ref))) each.accept(ref);

@@ -1,7 +1,5 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.message.DeliverMessage;
-import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
@@ -11,6 +9,8 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
 
 /**
  * Pulls into the cache what some requests are about to touch. Run one by one, a request waits for memory twice at every

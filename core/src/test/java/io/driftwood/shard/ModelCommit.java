@@ -230,8 +230,7 @@ final class ModelCommit {
             ModelObject after = model.state.get(object);
             changes.add(new Change(object, state.get(object), after));
             locks.add(new ModelLock(Mode.WRITE, object, 0));
-            List<Long> kept =
-                    isReshaped && after.refs().size() > 256 ? state.get(object).refs() : List.of();
+            List<Long> kept = isReshaped ? state.get(object).refs() : List.of();
             for (long ref : isReshaped ? after.refs() : stored)
                 if (ref != Refs.NULL) (kept.contains(ref) ? sparePins : pins).add(ref);
         } else {

@@ -19,7 +19,7 @@ final class ModelTransactions {
     /** By the number of the transaction. */
     final TreeMap<Long, Prepared> prepared = new TreeMap<>();
 
-    /** @param sparePins those of a wide image that its object has already, which a shard may leave out */
+    /** @param sparePins those of a new image that its object has already, which a shard may leave out */
     record Prepared(
             List<ModelLock> locks, List<Change> changes, List<Long> pins, List<Long> sparePins, long reservedBytes) {}
 
