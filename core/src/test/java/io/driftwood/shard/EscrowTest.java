@@ -17,11 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** X10: adds to one long of one object, prepared and at once. {@link ShardFuzzTest} mixes them with everything else. */
 class EscrowTest {
@@ -137,23 +134,18 @@ class EscrowTest {
         assertEquals(Outcome.OK, prepare(1, new Add(1, MIN, MAX)));
     }
 
-    static IntStream seeds() {
-        return IntStream.rangeClosed(1, 20);
-    }
-
     /**
      * The model is one number, to which each transaction adds at its commit point. For one that was prepared, that is when its
      * home decides, and the shard hears of it some time later.
      */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void everyAddIsWithinItsBoundsAtItsCommitPoint(int seed) {
-        Random random = new Random(seed);
+    @Test
+    void everyAddIsWithinItsBoundsAtItsCommitPoint() {
+        Random random = new Random(1);
         TreeMap<Long, Add> undecided = new TreeMap<>();
         TreeMap<Long, Boolean> undelivered = new TreeMap<>();
         Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
         long serial = 10;
-        for (long number = 1; number <= 1000; number++) {
+        for (long number = 1; number <= 20_000; number++) {
             Add add = new Add(random.nextInt(-6, 7), random.nextInt(5), random.nextInt(16, 21));
             boolean isAtHome = random.nextInt(3) == 0;
             Outcome outcome = isAtHome ? add(CommitRequests.commit(), add) : prepare(number, add);
