@@ -26,9 +26,10 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | entry | decision | what decided it |
 |---|---|---|
 | [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
-| [A commit in two passes](two-passes.md) | Check everything and then apply it, and keep a prepare's effects until its decision | Nothing is undone, and there are no before-images |
+| [A commit in two passes](two-passes.md) | Check everything and then apply it, and keep a prepare's effects until its decision | 2 µs less for a replan and half the garbage, for 18% more disk |
 | [Pools of blanks](blank-pools.md) | Every new object takes a leased blank, and a commit that finds none sends a lease of its own | One refill for all could not tell which waiter fits on a full shard |
 | [Reads with no term check](unchecked-reads.md) | A transaction that will write checks a leader's term only once for each report | To the collector a stale reply is then a slow one, so no reference has to be confined |
+| [What is left of applying and reading](apply-and-read-misses.md) | Prefetch blanks too | A third of each is waiting for memory, and the rest is flat |
 | [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Only the shard's half is built |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
@@ -132,7 +133,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
-| [The frames of the new data path](next-frames.md) | A commit is guards and effects, on references leased by the word. On paper only | A node spends 32 µs on a replan, and a bare program 4 to 6 |
+| [The frames of the new data path](next-frames.md) | A commit is guards and effects, on references leased by the word. The design on paper | A node spends 32 µs on a replan, and a bare program 4 to 6 |
 | [A true comparison](true-comparison.md) | One batching driver for every peer, with Valkey added | We had claimed 2.3 times Redis. We are level with it, and do 0.6 times what Valkey does |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program keeps all its shards busy on a quick network | On a slow network writing first took 58 ms against 42; at 400 simulated nodes it doubled p99 |
 | [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |

@@ -35,4 +35,20 @@ It waits for the lock (`CommitChecksTest`, and the planted bug `prepared-growth-
 
 ## What it gains
 
-It has yet to be timed.
+`53e7065b` against `a554449e`, which has the client's half too. Three runs of each in turn, on a quiet machine, of
+`bench --plain --node-cores 0-7 --planner-cores 8-15 --rate 100000 --warm-up 18 --seconds 10`. No answer was wrong.
+
+| | before | after |
+|---|---|---|
+| the nodes' µs for a replan | 57.1, 54.5, 54.1 | 52.8, 52.8, 52.1 |
+| their garbage, MB/s | 73, 63, 74 | 38, 38, 38 |
+| the longest cycle, s | 2.35, 2.27, 2.27 | 1.88, 1.88, 1.81 |
+| p99, ms | 12.2, 6.1, 8.6 | 8.2, 9.2, 7.4 |
+| p99.9, ms | 20, 8.6, 13 | **21, 20, 24** |
+| bytes to disk for a replan | 3,877, 3,954, 3,963 | **4,617, 4,686, 4,668** |
+
+**It saves about 2 µs, where I had hoped for 6.** At this rate most of a node's time goes to its turns and packets, so that is only 3%. What is left of applying is mostly waiting for memory,
+which the old path did too: see [apply-and-read-misses.md](apply-and-read-misses.md).
+
+**It costs 18% more disk.** I have not broken that down. Each local put now carries its blank, and a final reference has fewer zero bytes to pack away than a name had.
+Nor have I explained the p99.9.
