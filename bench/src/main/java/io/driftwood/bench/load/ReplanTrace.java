@@ -12,7 +12,7 @@ final class ReplanTrace implements Consumer<Span> {
     private final long dueNs;
     private final long beganNs;
 
-    /** In the order that they ended. */
+    /** In the order that they ended. One may end after the replan, and on another thread. */
     private final List<Span> spans = new ArrayList<>(6);
 
     ReplanTrace(long dueNs, long beganNs) {
@@ -21,12 +21,12 @@ final class ReplanTrace implements Consumer<Span> {
     }
 
     @Override
-    public void accept(Span span) {
+    public synchronized void accept(Span span) {
         spans.add(span);
     }
 
     /** Goes back from the end: each request waited for the last one to end before it was queued. */
-    void charge(TimeSpent to, long endNs, IntUnaryOperator nodeOfShard) {
+    synchronized void charge(TimeSpent to, long endNs, IntUnaryOperator nodeOfShard) {
         long untilNs = endNs;
         long longestNs = beganNs - dueNs;
         int slowestShard = 0;
