@@ -124,10 +124,10 @@ final class Applier {
     }
 
     /** Does a slice of a checkpoint and of the machine's own housekeeping, and says whether there was any. */
-    boolean tidy() {
+    boolean tidy(boolean leads) {
         StateMachine loaded = machine();
         if (loaded == null || (isApplying() && !Objects.requireNonNull(async).isWaiting())) return false;
-        boolean wrote = checkpointer.advance();
+        boolean wrote = checkpointer.advance(!leads && async != null);
         return loaded.tidy() || wrote;
     }
 
@@ -150,7 +150,7 @@ final class Applier {
                 target.restore(piece);
                 return true;
             };
-            async.start(restore, () -> {});
+            async.start(restore, () -> {}, () -> {});
             return false;
         }
         if (chunk != null) {
@@ -197,8 +197,10 @@ final class Applier {
         if (endIndex == appliedIndex) return;
         isMidEntry = false;
         offloadedNs = context.nowNs();
-        offload.start(target::applyUntil, () -> {
-            if (async == offload) appliedIndex = endIndex;
+        offload.start(target::applyUntil, checkpointer.sliceToOffload(), () -> {
+            if (async != offload) return;
+            appliedIndex = endIndex;
+            checkpointer.writeSlice();
         });
     }
 

@@ -42,6 +42,7 @@ final class AsyncApplier {
     private final Runnable giveSlice = this::giveSlice;
     private final Runnable sliceEnded = this::sliceEnded;
     private Taker taker = (_, _) -> true;
+    private Runnable afterwards = () -> {};
     private Runnable applied = () -> {};
     private Writer entries = new Writer();
     private int takenBytes;
@@ -78,12 +79,18 @@ final class AsyncApplier {
         return entries.length();
     }
 
-    /** Gives the machine what has been added, one piece at a time. */
-    void start(Taker taker, Runnable applied) {
+    /**
+     * Gives the machine what has been added, one piece at a time.
+     *
+     * @param afterwards runs on the other thread, after the last piece
+     * @param applied runs on the loop, after that
+     */
+    void start(Taker taker, Runnable afterwards, Runnable applied) {
         check(state == State.IDLE, "a state machine is on one thread at a time");
         state = State.APPLYING;
         takenBytes = 0;
         this.taker = taker;
+        this.afterwards = afterwards;
         this.applied = applied;
         offloadSlice();
     }
@@ -110,6 +117,7 @@ final class AsyncApplier {
         long deadlineNs = loop.nanoTime() + SLICE_NS;
         all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
         while (all.hasMore() && taker.take(packer.unpack(entry.read(all)), deadlineNs)) takenBytes = all.position();
+        if (takenBytes == entries.length()) afterwards.run();
         isSliceOver = true;
     }
 

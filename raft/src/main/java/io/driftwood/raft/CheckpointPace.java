@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * On a small disk they go faster: fast enough for every group to have had one before the log has used up its room.
  */
 final class CheckpointPace {
+    /** A slice of so many takes about a quarter of a millisecond. Only a turn that has logged far more is given that. */
+    private static final int MAX_SLICE_CHUNKS = 16;
+
+    /** A checkpoint that has had to wait for the disk makes up for no more of the log than this. */
+    private static final int MAX_UNPAID_BYTES = 512 << 10;
+
     private final Storage storage;
     private final Throttle minRate;
     private long paidBytes;
@@ -22,20 +28,33 @@ final class CheckpointPace {
         minRate = new Throttle(clock, minBytesPerSecond);
     }
 
-    boolean allows() {
-        return paidBytes < storage.writtenBytes()
-                || storage.budget().pressure() == DiskBudget.Pressure.URGENT
-                || minRate.allows();
+    /** What was logged before a checkpoint began is no reason to rush it. */
+    void begin() {
+        paidBytes = Math.max(paidBytes, storage.writtenBytes());
+    }
+
+    /** The busier a node, the fewer its turns. So with one chunk in each, checkpoints would fall behind, and the log would grow for ever. */
+    int chunksDue(int chunkBytes) {
+        long unpaidBytes = Math.min(MAX_UNPAID_BYTES, storage.writtenBytes() - paidBytes);
+        if (unpaidBytes <= 0) return isDueAnyway() ? 1 : 0;
+        return Math.clamp((long) (unpaidBytes / (logPerByte() * chunkBytes + 1)), 1, MAX_SLICE_CHUNKS);
+    }
+
+    /** Whether a chunk is due though the log has not grown. */
+    boolean isDueAnyway() {
+        return storage.budget().pressure() == DiskBudget.Pressure.URGENT || minRate.allows();
     }
 
     /** @param storedBytes what those bytes took on the disk, where the log's are counted too */
     void spend(int bytes, int storedBytes) {
-        DiskBudget budget = storage.budget();
-        double logPerByte = Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
-        // What was logged while no checkpoint was being written is no reason to rush now.
-        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes())
-                + (long) (logPerByte * storedBytes);
+        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - MAX_UNPAID_BYTES, storage.writtenBytes())
+                + (long) (logPerByte() * storedBytes);
         minRate.spend(bytes);
+    }
+
+    private double logPerByte() {
+        DiskBudget budget = storage.budget();
+        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
     }
 
     boolean claim(Checkpointer checkpointer) {

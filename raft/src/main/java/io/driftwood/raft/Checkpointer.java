@@ -7,7 +7,6 @@ import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.Packed;
 import io.driftwood.storage.StoredCheckpoint;
-import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +46,7 @@ final class Checkpointer {
     private final RaftContext context;
     private final RaftLog log;
     private @Nullable CheckpointWriter writer;
-    private StateMachine.@Nullable Checkpoint source;
+    private @Nullable CheckpointSlicer source;
     private @Nullable Repeat repeating;
     private @Nullable CutListener cuts;
     private final long firstAtNs;
@@ -170,7 +169,9 @@ final class Checkpointer {
     private void begin(StateMachine machine, long appliedIndex, boolean isRehearsal) {
         writer = log.beginCheckpoint(log.positionAt(appliedIndex));
         writer.expect(nextBytes(machine));
-        source = machine.beginCheckpoint();
+        source = new CheckpointSlicer(
+                machine.beginCheckpoint(), context.settings().chunkBytes());
+        context.checkpoints().begin();
         beganAtBytes = machine.sizeBytes() + machine.unlimitedBytes();
         isWanted = false;
         firstBehindNs = 0;
@@ -276,26 +277,50 @@ final class Checkpointer {
                 && lastBehindNs - firstBehindNs > context.settings().heartbeatNs();
     }
 
-    /** Writes a chunk if it may, and says whether it did. */
-    boolean advance() {
+    /**
+     * Writes a slice on the loop if it may, and says whether there is more to do at once.
+     *
+     * @param isOffloaded whether slices also go with the entries that another thread applies. They then keep up with the log there
+     */
+    boolean advance(boolean isOffloaded) {
         if (writer == null || source == null) return false;
         if (writer.failure() != null) {
             abandon();
             finished(null);
             return false;
         }
-        if (!writer.hasRoom()) return false;
-        if (!context.checkpoints().allows()) return false;
-        Writer chunk = context.chunk().truncate(0);
-        boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
-        int storedBytes = writer.write(chunk.array(), 0, chunk.length());
-        long hurry = Math.min(30, source.backlogBytes() / HURRY_BYTES);
-        context.checkpoints().spend(chunk.length() >> hurry, storedBytes >> hurry);
-        if (!more) {
-            source = null;
-            writer.finish(this::finished);
-        }
-        return more;
+        int chunks = isOffloaded && !context.checkpoints().isDueAnyway() ? 0 : chunksDue();
+        if (chunks == 0) return false;
+        source.copy(chunks);
+        return writeSlice();
+    }
+
+    private int chunksDue() {
+        if (writer == null || source == null || !writer.hasRoom()) return 0;
+        return context.checkpoints().chunksDue(context.settings().chunkBytes() >> hurry(source));
+    }
+
+    private static int hurry(CheckpointSlicer slicer) {
+        return Math.min(30, slicer.backlogBytes() / HURRY_BYTES);
+    }
+
+    /** What the thread that is about to be given the machine should do last. {@link #writeSlice} must follow, on the loop. */
+    Runnable sliceToOffload() {
+        CheckpointSlicer slicer = source;
+        int chunks = chunksDue();
+        return slicer == null || chunks == 0 ? () -> {} : () -> slicer.copy(chunks);
+    }
+
+    /** Returns whether the checkpoint goes on. */
+    boolean writeSlice() {
+        if (writer == null || source == null) return false;
+        int bytes = source.sliceBytes();
+        int storedBytes = source.writeTo(writer);
+        if (storedBytes > 0) context.checkpoints().spend(bytes >> hurry(source), storedBytes >> hurry(source));
+        if (source.hasMore()) return true;
+        source = null;
+        writer.finish(this::finished);
+        return false;
     }
 
     private void finished(@Nullable StoredCheckpoint checkpoint) {

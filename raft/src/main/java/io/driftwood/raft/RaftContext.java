@@ -10,7 +10,6 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
-import io.driftwood.wire.Writer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -20,7 +19,6 @@ import java.util.random.RandomGenerator;
  *
  * @param process the node, and the incarnation that a placement names when it makes this process a founder
  * @param catchUp the rate of what is sent to members that are far behind
- * @param chunk a buffer for one chunk of a checkpoint
  * @param marksFoundings see {@link Replication#markFoundings}
  * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
@@ -35,7 +33,6 @@ record RaftContext(
         EntryCache cache,
         Throttle catchUp,
         CheckpointPace checkpoints,
-        Writer chunk,
         Packer packer,
         BooleanSupplier marksFoundings,
         IntPredicate awaitsWitness) {

@@ -90,7 +90,6 @@ public final class Replication {
                 new EntryCache(settings.cacheBytes()),
                 new Throttle(clock, settings.copyBytesPerSecond()),
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
-                new Writer(),
                 new Packer(),
                 () -> marksFoundings,
                 group -> awaitsWitness.test(group));

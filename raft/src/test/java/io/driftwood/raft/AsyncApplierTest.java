@@ -62,7 +62,7 @@ class AsyncApplierTest implements Loop {
             events.add(name);
             return events.stream().filter(name::equals).count() == slices;
         };
-        applier.start(taker, () -> events.add(name + " is done"));
+        applier.start(taker, () -> {}, () -> events.add(name + " is done"));
         return applier;
     }
 

@@ -33,6 +33,12 @@ final class History {
     @Nullable
     Machine stalled;
 
+    /** How many a checkpoint has. Change it only before the first. */
+    int chunks = 12;
+
+    /** Whether the machines that are opened from now on let a follower work on another thread. */
+    boolean allowsOffload;
+
     int appliedUnderCheckpoints;
     int interruptions;
     int checkpoints;
@@ -45,8 +51,6 @@ final class History {
     }
 
     final class Machine implements StateMachine {
-        private static final int CHUNKS = 12;
-
         private final Group group;
         private long digest;
         private int restored;
@@ -81,7 +85,7 @@ final class History {
         public void apply(Reader entry) {
             entry.skip(begunBytes);
             begunBytes = 0;
-            assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
+            assertTrue(restored == 0 || restored == chunks, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
             long first = digests.computeIfAbsent(++count, _ -> digest);
             assertEquals(
@@ -90,6 +94,11 @@ final class History {
                     () -> "R1: all members apply the same entries, but not " + ((Member) group).status());
             if (isInCheckpoint) appliedUnderCheckpoints++;
             if (leading) acknowledged = Math.max(acknowledged, count);
+        }
+
+        @Override
+        public boolean allowsOffload() {
+            return allowsOffload;
         }
 
         @Override
@@ -120,7 +129,7 @@ final class History {
                 @Override
                 public boolean writeChunk(Writer out, int targetBytes) {
                     out.i32(written).longs(state).reserve(300);
-                    isInCheckpoint = ++written < CHUNKS || stalled == Machine.this;
+                    isInCheckpoint = ++written < chunks || stalled == Machine.this;
                     return isInCheckpoint;
                 }
 
@@ -140,7 +149,7 @@ final class History {
             long[] state = chunk.longs();
             count = state[0];
             digest = state[1];
-            if (restored == CHUNKS) restores++;
+            if (restored == chunks) restores++;
         }
 
         @Override
