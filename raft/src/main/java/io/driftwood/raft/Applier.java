@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a state machine up with a log: loads the checkpoint, then applies what is committed, a slice at a time. */
 final class Applier {
     private static final int SLICE_BYTES = 128 << 10;
+
+    /** The other thread gets at most one slice in each of the loop's turns, so that must hold more than a turn can log. */
+    private static final int OFFLOADED_SLICE_BYTES = 512 << 10;
+
     private static final int SLICE_ENTRIES = 256;
     /** M4. An entry's size says little of its cost, and the loop has other groups to serve. */
     private static final long SLICE_NS = 5_000_000;
@@ -173,7 +177,7 @@ final class Applier {
         deadlineNs = context.loop().nanoTime() + SLICE_NS;
         // A slice that finishes an entry ends there. Or under load none might end between two, and no checkpoint begin.
         boolean wasMidEntry = isMidEntry;
-        appliedIndex = takeSlice(wasMidEntry ? 1 : SLICE_ENTRIES, applyHere);
+        appliedIndex = takeSlice(wasMidEntry ? 1 : SLICE_ENTRIES, SLICE_BYTES, applyHere);
         ranOutOfTime = isMidEntry || (wasMidEntry && ranOutOfTime);
         return appliedIndex < log.commitIndex() && !awaitsDisk;
     }
@@ -190,7 +194,7 @@ final class Applier {
         boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
                 && !context.clock().reached(offloadedNs + context.settings().lazyNs())) return;
-        long endIndex = takeSlice(SLICE_ENTRIES, entry -> {
+        long endIndex = takeSlice(SLICE_ENTRIES, OFFLOADED_SLICE_BYTES, entry -> {
             offload.add(entry);
             return true;
         });
@@ -205,7 +209,7 @@ final class Applier {
     }
 
     /** Hands over the next committed entries, and returns the index of the last that was taken whole. */
-    private long takeSlice(int maxEntries, Predicate<Packed> taker) {
+    private long takeSlice(int maxEntries, int maxBytes, Predicate<Packed> taker) {
         check(
                 appliedIndex >= log.baseIndex() && appliedIndex <= log.commitIndex(),
                 "R1: entries are applied once committed, and kept until then");
@@ -213,7 +217,7 @@ final class Applier {
         awaitsDisk = false;
         for (; index < log.commitIndex(); index++) {
             if (index > appliedIndex && checkpointer.wantsCutAt(index)) break;
-            if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
+            if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= maxBytes) break;
             if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;
             Packed entry = cursor.get(index + 1, log.commitIndex());
             awaitsDisk = entry == null;

@@ -38,6 +38,9 @@ final class Leader implements Role {
     private static final int MAX_SLOW_ENTRIES = 32;
     private static final long SLOW_ENTRY_GAP_NS = 15_000_000;
 
+    /** Eight full entries are only 6 ms of a busy group's writes. So more may go, while they hold less than so many appends do. */
+    private static final long MAX_APPENDS_IN_FLIGHT = 16;
+
     private static final byte[] NOTHING = {};
 
     private final MemberContext member;
@@ -146,6 +149,8 @@ final class Leader implements Role {
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
         int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
+        if (full && log.bytes(log.commitIndex(), log.lastIndex()) < MAX_APPENDS_IN_FLIGHT * settings.appendBytes())
+            window = MAX_SLOW_ENTRIES;
         return serving != null
                 && transferee == null
                 && !hold.isHolding()

@@ -221,9 +221,9 @@ final class Progress {
         return more;
     }
 
-    /** The log can grow by a voter's append in every turn, so a learner that is to gain needs twice as much. */
+    /** The log can grow by two appends in every turn, so a learner that is to gain needs twice as much. */
     private boolean replicate(boolean urgent) {
-        for (int appends = isVoter() ? 1 : 2 * CATCH_UP_FRACTION; appends > 0; appends--)
+        for (int appends = isVoter() ? 2 : 4 * CATCH_UP_FRACTION; appends > 0; appends--)
             if (!hasWindow() || !sendEntries(urgent)) return false;
         return true;
     }
