@@ -52,6 +52,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Writing the log once](writing-once.md) | Record the end after the sync, beside the next batch, and copy only where that is free | half the log's bytes, and few power cuts leave an end in doubt |
 | [The loop submits its own writes](async-writes.md) | Linux's asynchronous I/O, with threads for what could block | 5.4 cores at 100,000 replans a second, against 6.5 |
 | [Packing an entry once](packing-once.md) | The leader's packed bytes are what members send and store | a third fewer bytes in appends; the arithmetic costs a little more |
+| [Replication at 80 MB a second](repair-under-load.md) | Checkpoints in slices that follow the log, and wider windows | a restart misses no call, but handing back to a cold JVM costs a second of 160 to 720 ms |
 | [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
