@@ -340,6 +340,8 @@ public final class ServerNode implements Actor {
         List<String> problems = new ArrayList<>();
         String trouble = self.loops.trouble();
         if (trouble != null) problems.add("This node " + trouble);
+        if (self.loops.views().flatMap(view -> view.members().stream()).anyMatch(MemberStatus::lacksRoomForCopy))
+            problems.add("This node's disk has no room for all that it is to hold.");
         if (self.fault() != null) problems.add(self.fault());
         if (membership.refusal() != null) problems.add(membership.refusal());
         problems.addAll(membership.stuck.problems(self.loop.nanoTime()));

@@ -442,7 +442,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (applier.isUnloaded() && recovery == null)
             return "it stays on the disk, since the node has too little memory";
         if (role instanceof Follower follower && follower.refusedBytes() > 0)
-            return "its disk has no room for a copy of " + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
+            return MemberStatus.NO_ROOM_FOR_COPY + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
         if (role instanceof Leader leader && shared.mending().isEmpty()) return leader.problem();
         return recovery == null ? shared.mending() : recovery.problem();
     }

@@ -40,6 +40,13 @@ public record MemberStatus(
         List<Integer> waitingFor,
         Outlook outlook,
         String problem) {
+    static final String NO_ROOM_FOR_COPY = "its disk has no room for a copy of ";
+
+    /** Whether it can't catch up until its disk has more room, or the group's state is smaller. */
+    public boolean lacksRoomForCopy() {
+        return problem.startsWith(NO_ROOM_FOR_COPY);
+    }
+
     public Identity identity(int node) {
         return new Identity(node, incarnation);
     }
