@@ -36,3 +36,9 @@ The middle row is `24e6bb3d` without its call of `submitFrom`. The machine's cor
 
 Writing once takes 28% off the bytes, which in so short a run include the zeros that fill new segments. Its second sync adds 0.2 to 0.7 ms to the median. Submitting from the loop saves about 11 µs of a replan's 65, and wins most of that time back.
 It also syncs more often, so there is more padding. Together, latency at this rate is within the range that it had, except that p99.9 was 10 to 18 ms against 9 to 14.
+
+## A write that was confirmed beside a full disk
+
+Under a load of 240, `BadDiskTest` once had a write confirmed with node 2 paused and node 1 unable to write. A short asynchronous write was suspected. But only a result of the whole length counts as
+success, and node 1's log shows that its one failed write never succeeded afterwards. Node 2 led the shard. `SIGSTOP` goes to one thread, and the others run on until that one has had a core: for up to 8 ms, in a small
+program beside 60 busy ones. So nodes 2 and 3 can rightly have confirmed the write. That is inferred, and the failure was not reproduced. `LocalCluster.pause` now waits until the process has stopped.

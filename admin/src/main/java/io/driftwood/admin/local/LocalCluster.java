@@ -304,7 +304,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pause(int number) {
-        node(number).process.signal("STOP");
+        node(number).process.pause();
     }
 
     public void resume(int number) {
@@ -313,7 +313,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Holds up every connection that was made to the node, as a cut link would. It takes a plan with a delay, for the proxy. */
     public void cutOff(int number) {
-        node(number).proxy.signal("STOP");
+        node(number).proxy.pause();
     }
 
     public void reconnect(int number) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** A process, found through its directory, so that a later command can find it too. */
 final class LocalProcess {
@@ -71,12 +72,33 @@ final class LocalProcess {
                     .map(Object::toString)
                     .orElse("");
         try {
-            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            String[] fields = stat(pid);
             boolean ended = fields[0].equals("Z") && fields[17].equals("1"); // no thread is left to hold a lock
             return ended ? "" : fields[19];
         } catch (IOException e) {
             return "";
+        }
+    }
+
+    /** What Linux says of a process, from its state on. */
+    private static String[] stat(long pid) throws IOException {
+        String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+        return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    }
+
+    /** The signal goes to one thread, and the others run on until that has had a core. So on Linux this waits for that. */
+    void pause() {
+        signal("STOP");
+        long endNs = System.nanoTime() + STOP_PATIENCE.toNanos();
+        while (handle().filter(LocalProcess::isKnownToRun).isPresent() && System.nanoTime() - endNs < 0)
+            LockSupport.parkNanos(1_000_000);
+    }
+
+    private static boolean isKnownToRun(ProcessHandle process) {
+        try {
+            return !stat(process.pid())[0].equalsIgnoreCase("T");
+        } catch (IOException e) {
+            return false;
         }
     }
 
