@@ -15,4 +15,14 @@
 
 A generation lies in its object's cell. So each check that a stored reference names an object is a cache miss, on every member, and a new object's cell is fetched twice: when it is leased, and when it is filled.
 
+**What was tried.** Four builds ran side by side on a crowded machine, each with one more change than the last. Each figure is one round's time over that of the harness's own work.
+**These only steered me, and none has been timed on a quiet machine.**
+
+| | reading | applying, on the leader | |
+|---|---|---|---|
+| before | 2.13, 2.22, 2.13 | 1.80, 2.07, 2.12 | |
+| prefetch blanks and what their images point to (`064e36ec`) | 2.08, 2.14, 2.15 | 1.71, 1.87, 1.99 | about 7% of applying |
+| a table of one-byte fingerprints before the outbox's index (`e248fe9d`) | 2.12, 2.13, 2.11 | | no gain, so it was removed. I had guessed that the 32 KB index was what missed the cache |
+| find each object of a path fewer times (`d010a42d`) | 2.04, 2.04, 2.09 | | about 3% of reading, which is near the noise |
+
 **Not tried.** To leave out the check of stored references would save about a tenth of applying. But a program that had let go of an object too soon would then store a dangling reference, where now it gets an error.

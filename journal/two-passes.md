@@ -33,6 +33,13 @@ I considered keeping the effects as an object in the heap, to be traced in slice
 `EXPECT_ENTRY_FITS` looked at a locked value without waiting, because a prepare had already grown it in place. Now it has not, and a program that knows fewer fields could have replaced the value unread.
 It waits for the lock (`CommitChecksTest`, and the planted bug `prepared-growth-unseen`).
 
+## Planted bugs
+
+The simulator catches `fill-is-an-allocation` (seed 3), `fence-takes-blanks-back` (19), `prepare-pins-nothing` (199), `abort-applies-effects` (2) and `no-barrier-on-effects` (44).
+Its programs never lie and can't add yet. So `two-puts-of-one-blank`, the two about room, the two about escrows and `prepared-growth-unseen` are scripted, and a unit test catches each.
+
+`prepared-acknowledgement-not-held` was once caught by seed 1, and now takes until seed 359. It already survived 300 seeds at `53e7065b`, before this change.
+
 ## What it gains
 
 `53e7065b` against `a554449e`, which has the client's half too. Three runs of each in turn, on a quiet machine, of

@@ -47,8 +47,6 @@ public final class Outbox {
     private int bufferBytes;
     /** Not replicated: the latest objects, as pairs of reference and position, by a hash. A collision only hides one. */
     private final long[] index = new long[2 << INDEX_BITS];
-    /** Eight more bits of each of those hashes. Every remote edge of a read asks, mostly in vain, and this stays in the cache. */
-    private final byte[] fingerprints = new byte[1 << INDEX_BITS];
     /** Not replicated: told of each queue that has grown. */
     private @Nullable Listener listener;
 
@@ -133,7 +131,6 @@ public final class Outbox {
         added(queue, to, false);
         // Only a leader serves reads, and collects locally.
         if (listener == null) return;
-        fingerprints[hash(blank) / 2] = fingerprint(blank);
         index[hash(blank)] = blank;
         index[hash(blank) + 1] = position;
         // L1. The object will point to these from another shard, and its program exports only what is not ours.
@@ -240,7 +237,7 @@ public final class Outbox {
      * in what they find, so no logged request may depend on it.
      */
     public boolean find(long ref, Reader image) {
-        if (bytes == 0 || fingerprints[hash(ref) / 2] != fingerprint(ref) || index[hash(ref)] != ref) return false;
+        if (bytes == 0 || index[hash(ref)] != ref) return false;
         Queue queue = byDestination.get(Refs.shard(ref));
         long position = index[hash(ref) + 1];
         if (queue == null || position < queue.start) return false;
@@ -249,15 +246,7 @@ public final class Outbox {
     }
 
     private static int hash(long ref) {
-        return 2 * (mix(ref) >>> Byte.SIZE);
-    }
-
-    private static byte fingerprint(long ref) {
-        return (byte) mix(ref);
-    }
-
-    private static int mix(long ref) {
-        return (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS - Byte.SIZE));
+        return 2 * (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS));
     }
 
     public void write(Writer out) {
