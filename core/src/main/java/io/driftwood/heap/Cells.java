@@ -16,7 +16,8 @@ import io.driftwood.wire.Refs;
  * </pre>
  *
  * In a run, an object is direct exactly if it has the run's size. In a table, all are indirect. A free slot's cell may
- * hold anything, and keeps what it had until it is used again.
+ * hold anything, and keeps what it had until it is used again. So does that of a blank in a run, whose generation is
+ * its word's: a cell that was written when it was leased would have left the cache again by the time that it was filled.
  */
 final class Cells {
     /** The room in each cell of a table. It is also the size of a blank that has no class. */
@@ -31,16 +32,12 @@ final class Cells {
     private static final long INDIRECT = 1L << Refs.GENERATION_BITS;
     private static final long BLANK_HEADER = ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0);
 
-    /** Stands in for the cell of any free slot, which so looks like a blank. */
-    private static final long FREE_CELL = Memory.allocate(TABLE_STRIDE + Pages.SLACK_BYTES);
-
-    static {
-        Memory.putLong(FREE_CELL, pointer(Pages.BLANK, 0));
-    }
-
     private final Words words;
     private final Pages pages;
     private final Bitmap live;
+
+    /** The live slots whose objects do not lie in their cells. */
+    private final Bitmap indirect = new Bitmap();
 
     /** Only so that the compiler cannot drop loads that are made to fill the cache. */
     long fetched;
@@ -51,22 +48,51 @@ final class Cells {
         this.live = live;
     }
 
-    /** The slot must be live, or held by a snapshot. So it must for all that follows from this. */
+    /** Whatever reads a cell must know that it is written, or is held by a snapshot. */
     long cell(int slot) {
         long geometry = words.get(Words.GEOMETRY, slot >>> 6);
         return (geometry >>> STRIDE_BITS) + (long) stride(geometry) * (slot & 63);
     }
 
-    /** As {@link #cell}, for any slot. */
-    long cellOrFree(int slot) {
-        return live.get(slot) ? cell(slot) : FREE_CELL;
+    /** The generation of the slot's object, or -1 if it has none. */
+    int generationIfLive(int slot) {
+        if (words.has(Words.WRITTEN, slot)) return generation(slot);
+        return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
-    /** Loads what {@link #cellOrFree} needs of these slots, which exist. That is too long a loop for its misses to overlap. */
-    void fetchWords(long[] slots, int count) {
+    /** A free slot looks like a blank. */
+    long imageOrBlank(int slot) {
+        return words.has(Words.WRITTEN, slot) ? image(slot) : Pages.BLANK_ADDRESS;
+    }
+
+    int sizeIfLive(int slot) {
+        if (words.has(Words.WRITTEN, slot)) return size(slot);
+        return words.has(Words.BLANK, slot) ? room(slot >>> 6) : NO_ROOM;
+    }
+
+    /**
+     * Turns slots into what {@link #imageOrBlank} gives, and brings their cells into the cache, even those that are yet
+     * to be filled. Each miss has a loop to itself, so that the processor can run far enough ahead to overlap them.
+     */
+    void locate(long[] each, int count) {
         long sum = 0;
-        for (int i = 0; i < count; i++) sum += words.get(Words.GEOMETRY, (int) slots[i] >>> 6);
-        for (int i = 0; i < count; i++) sum += live.word((int) slots[i] >>> 6);
+        for (int i = 0; i < count; i++) sum += words.get(Words.GEOMETRY, (int) each[i] >>> 6);
+        fetched = sum;
+        for (int i = 0; i < count; i++) {
+            int slot = (int) each[i];
+            // A cell's address is even, so an odd one can say that there is nothing in it.
+            if (words.has(Words.WRITTEN, slot)) each[i] = cell(slot);
+            else each[i] = (hasAny(slot >>> 6) ? cell(slot) : Pages.BLANK_ADDRESS) + 1;
+        }
+        touch(each, count);
+        for (int i = 0; i < count; i++) each[i] = (each[i] & 1) == 0 ? imageIn(each[i]) : Pages.BLANK_ADDRESS;
+    }
+
+    void touch(long[] addresses, int count) {
+        long sum = 0;
+        // A small object usually lies across two cache lines.
+        for (int i = 0; i < count; i++)
+            sum += Memory.getInt(addresses[i]) + Memory.getInt(addresses[i] + Pages.SLACK_BYTES);
         fetched = sum;
     }
 
@@ -89,6 +115,10 @@ final class Cells {
         return stride(words.get(Words.GEOMETRY, word)) == strideFor(room);
     }
 
+    long residentBytes() {
+        return pages.residentBytes() + indirect.sizeBytes();
+    }
+
     boolean hasAny(int word) {
         return words.get(Words.GEOMETRY, word) != 0;
     }
@@ -102,14 +132,14 @@ final class Cells {
     }
 
     long indirect(int word) {
-        return words.get(Words.INDIRECT, word);
+        return indirect.word(word);
     }
 
     int generation(int slot) {
         return Tags.generation(Memory.getInt(cell(slot)));
     }
 
-    /** An indirect cell is told by its own bits, so that finding an object needs only one column of {@link Words}. */
+    /** An indirect cell is told by its own bits, so that finding an object needs only its record in {@link Words}. */
     private static boolean isDirect(long start) {
         return (start & INDIRECT) == 0;
     }
@@ -118,7 +148,7 @@ final class Cells {
         return imageIn(cell(slot));
     }
 
-    long imageIn(long cell) {
+    private long imageIn(long cell) {
         long start = Memory.getLong(cell);
         return isDirect(start) ? cell + Tags.BYTES : pages.address(start >>> PLACE_SHIFT);
     }
@@ -129,20 +159,22 @@ final class Cells {
         return isDirect(start) ? room(slot >>> 6) : pages.cellBytesAt(start >>> PLACE_SHIFT);
     }
 
-    /** Puts blanks of this size in these free cells. */
+    /** Makes these free cells ready for blanks of this size. If that is the run's own, there is nothing to do. */
     void putBlanks(int word, long bits, int generation, int size) {
-        boolean areDirect = size != NO_ROOM && size == room(word);
-        long first = cell(64 * word);
+        if (size != NO_ROOM && size == room(word)) return;
+        writeBlanks(word, bits, generation, size);
+    }
+
+    /** Writes the cells of all the word's blanks. It must be done before the word's generation changes. */
+    void writeBlanks(int word) {
+        long unwritten = words.get(Words.BLANK, word) & ~words.get(Words.WRITTEN, word);
+        if (unwritten != 0) writeBlanks(word, unwritten, Tags.generation(words.tag(word)), room(word));
+    }
+
+    private void writeBlanks(int word, long bits, int generation, int size) {
         for (; bits != 0; bits &= bits - 1) {
-            int bit = Long.numberOfTrailingZeros(bits);
-            if (areDirect) {
-                long cell = first + (long) strideFor(size) * bit;
-                Memory.putInt(cell, generation);
-                Memory.putLong(cell + Tags.BYTES, BLANK_HEADER);
-            } else {
-                long image = place(64 * word + bit, generation, size);
-                if (size != NO_ROOM) Memory.putLong(image, BLANK_HEADER);
-            }
+            long image = place(64 * word + Long.numberOfTrailingZeros(bits), generation, size);
+            if (size != NO_ROOM) Memory.putLong(image, BLANK_HEADER);
         }
     }
 
@@ -153,13 +185,14 @@ final class Cells {
     /** Finds so much room for a slot that has none, and returns where its image is to be written. */
     long place(int slot, int generation, int size) {
         long cell = cell(slot);
+        words.setBits(Words.WRITTEN, slot >>> 6, 1L << slot);
         if (size != NO_ROOM && size == room(slot >>> 6)) {
             Memory.putInt(cell, generation);
             return cell + Tags.BYTES;
         }
         long place = size == NO_ROOM ? Pages.BLANK : pages.allocate(size);
         Memory.putLong(cell, pointer(place, generation));
-        words.setBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+        indirect.set(slot);
         return pages.address(place);
     }
 
@@ -168,18 +201,19 @@ final class Cells {
         long start = Memory.getLong(cell(slot));
         if (isDirect(start)) return;
         pages.free(start >>> PLACE_SHIFT);
-        words.clearBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+        indirect.clear(slot);
     }
 
     /** Gives the word new cells with this much room, and moves its live objects to where they then belong. */
     void rebuild(int word, int room) {
-        long oldBlock = words.get(Words.BLOCK, word);
+        writeBlanks(word);
+        long oldBlock = words.block(word);
         long oldFirst = cell(64 * word);
         int oldRoom = room(word);
         long block = pages.allocate(64 * strideFor(room));
-        words.put(Words.BLOCK, word, block);
+        words.putBlock(word, block);
         words.put(Words.GEOMETRY, word, (pages.address(block) << STRIDE_BITS) | strideFor(room));
-        words.put(Words.INDIRECT, word, 0);
+        indirect.clearAll(word, -1);
         for (long bits = live.word(word); bits != 0; bits &= bits - 1) {
             int bit = Long.numberOfTrailingZeros(bits);
             carryOver(oldFirst + (long) strideFor(oldRoom) * bit, oldRoom, 64 * word + bit);
@@ -199,7 +233,7 @@ final class Cells {
             move(slot, start, size);
         } else {
             Memory.putLong(cell(slot), start);
-            words.setBits(Words.INDIRECT, slot >>> 6, 1L << slot);
+            indirect.set(slot);
         }
     }
 
@@ -219,14 +253,14 @@ final class Cells {
     }
 
     boolean isEvacuating(int word) {
-        return pages.isEvacuating(words.get(Words.BLOCK, word));
+        return pages.isEvacuating(words.block(word));
     }
 
     /** Gives back the cells of a word, if it has any. */
     void drop(int word) {
         check(live.word(word) == 0, "only an empty word is left without cells");
-        pages.free(words.get(Words.BLOCK, word));
-        words.put(Words.BLOCK, word, Pages.BLANK);
+        pages.free(words.block(word));
+        words.putBlock(word, Pages.BLANK);
         words.put(Words.GEOMETRY, word, 0);
     }
 }

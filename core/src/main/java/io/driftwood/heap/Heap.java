@@ -26,7 +26,7 @@ public final class Heap {
     private final int shard;
     private final Words words = new Words();
     private final Pages pages = new Pages();
-    private final SlotAllocator slots = new SlotAllocator(words, word -> beforeChange(word, 0, 0));
+    private final SlotAllocator slots = new SlotAllocator(words, this::beforeOpening);
     private final Bitmap live = slots.live;
     private final Cells cells = new Cells(words, pages, live);
     private final Compactor compactor = new Compactor(words, pages, cells, live, this::beforeRebuild);
@@ -57,7 +57,7 @@ public final class Heap {
 
     public boolean contains(long ref) {
         int slot = Refs.slot(ref);
-        return isLocal(ref) && live.get(slot) && cells.generation(slot) == Refs.generation(ref);
+        return isLocal(ref) && slot < slots.end() && cells.generationIfLive(slot) == Refs.generation(ref);
     }
 
     /** Whether the reference is this shard's, is from an earlier era, and names no object. A live object may hold such a one. */
@@ -67,13 +67,15 @@ public final class Heap {
 
     /** A free slot gives generation 0, which no object has. */
     public long refAt(int slot) {
-        return Refs.of(shard, slot, isLive(slot) ? cells.generation(slot) : 0);
+        return Refs.of(shard, slot, Math.max(0, cells.generationIfLive(existing(slot))));
     }
 
     private boolean isLive(int slot) {
-        if (live.get(slot)) return true;
-        below(slots.end(), slot, "slot");
-        return false;
+        return live.get(existing(slot));
+    }
+
+    private int existing(int slot) {
+        return below(slots.end(), slot, "slot");
     }
 
     /** The slots that hold objects. Do not change it. */
@@ -111,18 +113,18 @@ public final class Heap {
         if (same == 0 || generationOf(then.word()) == then.generation()) return same;
         for (long bits = same; bits != 0; bits &= bits - 1) {
             int bit = Long.numberOfTrailingZeros(bits);
-            if (cells.generation(64 * then.word() + bit) > then.generation()) same &= ~(1L << bit);
+            if (cells.generationIfLive(64 * then.word() + bit) > then.generation()) same &= ~(1L << bit);
         }
         return same;
     }
 
     public int cellBytes(int slot) {
-        return isLive(slot) ? cells.size(slot) : Cells.NO_ROOM;
+        return cells.sizeIfLive(existing(slot));
     }
 
     /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
     private long address(int slot) {
-        return isLive(slot) ? cells.image(slot) : pages.address(Pages.BLANK);
+        return cells.imageOrBlank(existing(slot));
     }
 
     /** Changes whenever an object may have lost its address, or its shape. */
@@ -155,30 +157,26 @@ public final class Heap {
     /** Brings in only what {@link #contains} needs. */
     public void fetchEntries(long[] refs, int count) {
         long sum = 0;
-        for (int i = 0; i < count; i++) sum += Memory.getInt(cells.cellOrFree(Refs.slot(refs[i])));
+        for (int i = 0; i < count; i++) {
+            int slot = Refs.slot(refs[i]);
+            if (slot < slots.end()) sum += words.get(Words.GEOMETRY, slot >>> 6);
+        }
+        for (int i = 0; i < count; i++) {
+            int slot = Refs.slot(refs[i]);
+            if (slot < slots.end()) sum += cells.generationIfLive(slot);
+        }
         fetched = sum;
     }
 
     /** As {@link #fetch}, given slots. */
     void fetchSlots(long[] each, int count) {
         locate(each, count);
-        touch(each, count);
+        cells.touch(each, count);
     }
 
     /** Turns slots into addresses. That reads their cells, so it also fetches the objects that lie in runs. */
     void locate(long[] each, int count) {
-        cells.fetchWords(each, count);
-        for (int i = 0; i < count; i++) each[i] = cells.cellOrFree((int) each[i]);
-        touch(each, count);
-        for (int i = 0; i < count; i++) each[i] = cells.imageIn(each[i]);
-    }
-
-    private void touch(long[] addresses, int count) {
-        long sum = 0;
-        // A small object usually lies across two cache lines.
-        for (int i = 0; i < count; i++)
-            sum += Memory.getInt(addresses[i]) + Memory.getInt(addresses[i] + Pages.SLACK_BYTES);
-        fetched = sum;
+        cells.locate(each, count);
     }
 
     public long header(int slot) {
@@ -306,16 +304,16 @@ public final class Heap {
     /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
     public boolean isBlank(long ref) {
         int slot = Refs.slot(ref);
-        return isLocal(ref) && isBlankAt(slot) && cells.generation(slot) == Refs.generation(ref);
+        return isLocal(ref) && isBlankAt(slot) && cells.generationIfLive(slot) == Refs.generation(ref);
     }
 
     private boolean isBlankAt(int slot) {
-        return slot >>> 6 < words() && (blanksIn(slot >>> 6) & (1L << slot)) != 0;
+        return slot >>> 6 < words() && words.has(Words.BLANK, slot);
     }
 
     /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
     public int blankRoom(long ref) {
-        return isBlank(ref) ? HeapTally.claim(cells.size(Refs.slot(ref))) - HeapTally.SLOT_BYTES : -1;
+        return isBlank(ref) ? HeapTally.claim(cells.sizeIfLive(Refs.slot(ref))) - HeapTally.SLOT_BYTES : -1;
     }
 
     /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
@@ -324,15 +322,14 @@ public final class Heap {
         int word = slot >>> 6;
         long bit = 1L << slot;
         int room = cells.room(word);
-        boolean staysInRun = size <= room && (cells.indirect(word) & bit) == 0;
-        if (!staysInRun || isBlankImage(image, at, size)) {
+        if (size > room || words.has(Words.WRITTEN, slot) || isBlankImage(image, at, size)) {
             replace(slot, image, at, size);
             return;
         }
         // Nearly every object is made here, on each member, so this does only what a blank in a run needs.
         beforeChange(word, bit, bit);
         tally.fill(word, bit, room);
-        StoredImages.put(cells.cell(slot) + Tags.BYTES, room, image, at, size);
+        StoredImages.put(cells.place(slot, Tags.generation(words.tag(word)), room), room, image, at, size);
     }
 
     /** H3: it also checks the image. */
@@ -376,6 +373,7 @@ public final class Heap {
         int word = slot >>> 6;
         long bit = 1L << slot;
         beforeChange(word, bit, bit);
+        cells.writeBlanks(word);
         int oldRoom = cells.size(slot);
         long address = cells.image(slot);
         int room = isBlank ? Cells.NO_ROOM : roomFor(size, address, oldRoom);
@@ -420,6 +418,7 @@ public final class Heap {
             tally.remove(word, 1L << slot, cells.size(slot));
             cells.release(slot);
         }
+        words.clearBits(Words.WRITTEN, word, bits);
         slots.vacate(word, bits);
     }
 
@@ -429,6 +428,11 @@ public final class Heap {
         if (snapshot != null) snapshot.save(word, overwritten);
         if (changeListener == null) return;
         for (; bits != 0; bits &= bits - 1) changeListener.accept(64 * word + Long.numberOfTrailingZeros(bits));
+    }
+
+    private void beforeOpening(int word) {
+        beforeChange(word, 0, 0);
+        cells.writeBlanks(word); // They would seem to have the new generation.
     }
 
     private void beforeRebuild(int word) {
@@ -500,7 +504,7 @@ public final class Heap {
 
     public long residentBytes() {
         long bitmapBytes = live.sizeBytes() + tally.large.sizeBytes() + frozen.sizeBytes();
-        return pages.residentBytes() + words.residentBytes() + bitmapBytes + extraBytes;
+        return cells.residentBytes() + words.residentBytes() + bitmapBytes + extraBytes;
     }
 
     /** Whether compaction is under way, or must begin if {@link #bytes} is to bound the memory that is taken. */

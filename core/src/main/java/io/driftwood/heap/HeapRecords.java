@@ -67,6 +67,7 @@ final class HeapRecords {
     }
 
     void writeObject(int slot, Writer out) {
+        cells.writeBlanks(slot >>> 6);
         int size = cells.size(slot);
         int sizeClass = size == Cells.NO_ROOM ? SizeClasses.UNSIZED : SizeClasses.of(size);
         StoredImages.copy(cells.image(slot), out.i32(OBJECT | slot).i32(Tags.of(sizeClass, cells.generation(slot))));

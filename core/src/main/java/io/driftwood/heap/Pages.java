@@ -24,7 +24,7 @@ final class Pages {
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final int PAGES_PER_SLICE = 1024;
-    private static final long BLANK_ADDRESS = Memory.allocate(ObjectLayout.HEADER_BYTES + SLACK_BYTES);
+    static final long BLANK_ADDRESS = Memory.allocate(ObjectLayout.HEADER_BYTES + SLACK_BYTES);
 
     static {
         Memory.putLong(BLANK_ADDRESS, ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0));
@@ -61,6 +61,16 @@ final class Pages {
     long address(long place) {
         long page = geometry[(int) (place >>> CELL_BITS)];
         return (page >>> 14) + (page & (1 << 14) - 1) * cell(place);
+    }
+
+    /** The place of a cell of 512 bytes or more fits in an int, since a page has at most 128 of those. */
+    static int narrow(long place) {
+        check(cell(place) >>> Byte.SIZE == 0, "only a large cell's place is narrowed");
+        return ((int) (place >>> CELL_BITS) << Byte.SIZE) | cell(place);
+    }
+
+    static long widen(int narrowed) {
+        return ((long) (narrowed >>> Byte.SIZE) << CELL_BITS) | (narrowed & 0xFF);
     }
 
     int cellBytesAt(long place) {

@@ -3,30 +3,25 @@ package io.driftwood.heap;
 import java.util.Arrays;
 
 /**
- * What a heap keeps for each word of 64 slots: a few longs, off the Java heap, and zero at first. They lie in columns,
- * so that the one which every access needs takes as little of the cache as it can.
+ * What a heap keeps for each word of 64 slots, off the Java heap, and zero at first. A large heap's words do not stay in
+ * the cache, so all that it takes to find or fill an object lies together, in half a line.
  */
 final class Words {
-    private static final int CHUNK_BITS = 10;
-    private static final int IN_CHUNK = (1 << CHUNK_BITS) - 1;
-    private static final int COLUMN_BYTES = Long.BYTES << CHUNK_BITS;
-
     /** {@code address << 10 | stride} of its cells, or 0 if it has none. */
     static final int GEOMETRY = 0;
 
-    /** The place of those cells in {@link Pages}. */
-    static final int BLOCK = COLUMN_BYTES;
-
-    /** The live slots whose objects do not lie in their cells. */
-    static final int INDIRECT = 2 * COLUMN_BYTES;
+    /** The live slots whose cells have been written. */
+    static final int WRITTEN = 8;
 
     /** The live slots whose objects are blank. */
-    static final int BLANK = 3 * COLUMN_BYTES;
+    static final int BLANK = 16;
 
-    /** The {@link Tags tag} of its size class and the highest generation that any of its slots has had. */
-    private static final int TAG = 4 * COLUMN_BYTES;
+    private static final int TAG = 24;
+    private static final int BLOCK = 28;
+    private static final int RECORD_BYTES = 32;
 
-    private static final int CHUNK_BYTES = TAG + (Tags.BYTES << CHUNK_BITS);
+    private static final int CHUNK_BITS = 10;
+    private static final int CHUNK_BYTES = (RECORD_BYTES << CHUNK_BITS) + RECORD_BYTES;
 
     private long[] chunks = {};
     private int count;
@@ -35,38 +30,49 @@ final class Words {
         return count;
     }
 
-    long get(int column, int word) {
-        return Memory.getLong(address(column, word));
+    long get(int field, int word) {
+        return Memory.getLong(address(field, word));
     }
 
-    void put(int column, int word, long value) {
-        Memory.putLong(address(column, word), value);
+    boolean has(int field, int slot) {
+        return (get(field, slot >>> 6) & (1L << slot)) != 0;
     }
 
-    void setBits(int column, int word, long bits) {
-        long address = address(column, word);
+    void put(int field, int word, long value) {
+        Memory.putLong(address(field, word), value);
+    }
+
+    void setBits(int field, int word, long bits) {
+        long address = address(field, word);
         Memory.putLong(address, Memory.getLong(address) | bits);
     }
 
-    void clearBits(int column, int word, long bits) {
-        long address = address(column, word);
+    void clearBits(int field, int word, long bits) {
+        long address = address(field, word);
         Memory.putLong(address, Memory.getLong(address) & ~bits);
     }
 
-    private long address(int column, int word) {
-        return chunks[word >>> CHUNK_BITS] + column + (long) Long.BYTES * (word & IN_CHUNK);
-    }
-
+    /** The {@link Tags tag} of its size class and the highest generation that any of its slots has had. */
     int tag(int word) {
-        return Memory.getInt(tagAddress(word));
+        return Memory.getInt(address(TAG, word));
     }
 
     void putTag(int word, int tag) {
-        Memory.putInt(tagAddress(word), tag);
+        Memory.putInt(address(TAG, word), tag);
     }
 
-    private long tagAddress(int word) {
-        return chunks[word >>> CHUNK_BITS] + TAG + (long) Tags.BYTES * (word & IN_CHUNK);
+    /** The place of its cells in {@link Pages}. */
+    long block(int word) {
+        return Pages.widen(Memory.getInt(address(BLOCK, word)));
+    }
+
+    void putBlock(int word, long place) {
+        Memory.putInt(address(BLOCK, word), Pages.narrow(place));
+    }
+
+    private long address(int field, int word) {
+        long aligned = (chunks[word >>> CHUNK_BITS] + RECORD_BYTES) & -RECORD_BYTES;
+        return aligned + (long) RECORD_BYTES * (word & ((1 << CHUNK_BITS) - 1)) + field;
     }
 
     void extendTo(int newCount) {
@@ -78,7 +84,7 @@ final class Words {
     }
 
     long residentBytes() {
-        return (long) count * (CHUNK_BYTES >> CHUNK_BITS);
+        return (long) count * RECORD_BYTES;
     }
 
     void close() {

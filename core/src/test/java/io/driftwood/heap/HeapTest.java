@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ class HeapTest {
     private long add(int longs, long value) {
         Writer image = new Writer().i64(ObjectLayout.header(0, 0, longs, 0));
         for (int i = 0; i < longs; i++) image.i64(value);
-        long ref = heap.create();
+        long ref = heap.create(SizeClasses.of(image.length()));
         heap.replace(Refs.slot(ref), image.array(), 0, image.length());
         return ref;
     }
@@ -43,7 +44,7 @@ class HeapTest {
     @Test
     void nothingOutsideAnObjectCanBeReadOrWritten() {
         int slot = Refs.slot(add(2, 7));
-        int blank = Refs.slot(heap.create());
+        int blank = Refs.slot(heap.create(SizeClasses.of(24)));
         int free = Refs.slot(add(2, 7));
         heap.free(free);
         byte[] lie = new Writer().i64(ObjectLayout.header(0, 0, 100, 0)).i64(0).toArray();
