@@ -88,6 +88,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 
 | entry | decision | what decided it |
 |---|---|---|
+| [Runs of cells](runs.md) | Give each word of 64 slots one block of cells, and sweep by clearing bits | A sweep went from 25 ns an object to 3, and a checkpoint from 33 to 5. Reads gained nothing |
 | [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
 | [The heap's boundary](heap-boundary.md) | Check every access against the header, undo from before-images, and fuzz against a model | One request ended every node; the checks cost 2 ns an object in a mark, and nothing measurable in a request |
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |

@@ -1,5 +1,7 @@
 # Object layout
 
+**The table of slots has since given way to [runs of cells](runs.md).** The pages remain, for objects that do not lie in a run.
+
 **Decision.** A table of slots over pages of equal cells. Objects can move and grow, a sweep only clears bits, and 64 bytes
 of fields take under 81.
 

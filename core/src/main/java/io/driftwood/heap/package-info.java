@@ -7,7 +7,7 @@
  *   <li>To allocate is to take free slots of a word that has the wanted size class, all with one new generation. Every
  *       member must choose the same, so {@link io.driftwood.heap.SlotAllocator} looks only at what the log has done.
  *   <li>A word has a <em>run</em> of 64 cells of its class, and each cell begins with its object's generation. So one
- *       multiplication finds an object, and one cache miss both checks the reference and reads it.
+ *       multiplication finds an object, and one look at its cell both checks the reference and reads it.
  *   <li>An object of any other size lies in {@link io.driftwood.heap.Pages}, and its cell says where. A word may also
  *       have a <em>table</em> in place of its run, whose cells have room only for that ({@link io.driftwood.heap.Cells}).
  *   <li>To free objects in a run is to clear their bits. Their cells are not touched until they are taken again.
