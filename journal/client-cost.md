@@ -1,0 +1,54 @@
+# What a replan costs its client
+
+**Decision.** Records are encoded straight into their images, what few attempts need is made on demand, and the planners' JVMs inline less.
+**The aim, 5 µs of the library's time for a replan, was not met,** and no timing has shown the library's share to be lower than the 10 µs that it was.
+
+**The problem.** At 400,000 replans a second on eight cores, a planner has 20 µs for each, with its own work, the kernel's and the JVM's.
+
+## Where the time goes
+
+From async-profiler on a quiet machine, at 825d7310. Two planners had a core each, and were offered 50,000 replans a second each. They had been under load for about 25 s, and were overloaded.
+
+| share of a planner's core | % |
+|---|--:|
+| **the JIT compiler** | **36** |
+| the JVM's collector | 4 |
+| beginning a replan: its scope, attempt and first read, with the benchmark's own draws | 7 |
+| taking replies, and following paths | 8 |
+| the body: decoding seven records, checking them and making six | 8 |
+| planning and encoding the commit | 7 |
+| passing on refusals | 6 |
+| sending | 5 |
+| the rest: settling futures, releasing roots and the mailbox | 19 |
+
+No method of the library has 3%. Those that have most are the first to touch an object after a round trip, or the first to write a new buffer. So the cost looks like misses of the cache, spread over some 150 small objects.
+
+## Each change
+
+| change | its own gain |
+|---|---|
+| **`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`,** as [on nodes](warming-up.md) | The optimizing compiler took 4.4 and 6.6 s of the planner's core in place of 13.1, and was quiet about 15 s sooner. One run each, on a crowded machine, at 30,000 a second. |
+| Records straight into images, with no boxed `int`, and no map, bit set or lock unless one is needed (8c725b2d) | Drafts, their arrays and their writers were 10% of the bytes allocated, and what replaces them is 2%. Its time was not measured alone. |
+| [A loser's blanks are used again](blank-pools.md) (03a7bec8) | 3, 3 and 4 cycles in 10 s, against 5, 5 and 6. It is the only one of these that changes the garbage in the heap. |
+| [No term check](unchecked-reads.md) (318209c7) | Not shown here: with large frames there are few checks to save. It is meant for clusters where each read has a packet of its own. |
+| Prefetching further ahead of allocation (`AllocatePrefetchDistance=512`, eight lines) | None: the one run was worse. |
+
+The three commits were timed together, f2865389 against 825d7310, in turn on the quiet machine:
+
+```
+./driftwood bench --plain --node-cores 0-7 --planner-cores 8-9 --planners 2 --linger-us 500 --orders-per-node 100000 --rate 100000 --warm-up 22 --seconds 10
+```
+
+| | before | after |
+|---|---|---|
+| µs of the nodes for a replan | 41.4, 44.2, 42.9 | 39.4, 41.3, 39.9 |
+| µs of the planners | 23.5, 27.6, 21.1 | 23.6, 24.1, 19.9 |
+| thousands missed, of a million | 166, 286, 109 | 174, 202, 94 |
+
+**That experiment was badly chosen.** I took two planners so that each would have its share of 400,000, and did not foresee that the compiler would still have a third of each core. Both sides were overloaded, and the planners' figures mostly show that.
+
+## Not built
+
+- **One object for a transaction.** An attempt still has about twenty. Their constructors and the futures between them are about a tenth of the bytes allocated. Handles, views and records, which the API hands out, are a quarter.
+- **Reading roots from the open transactions' replies,** in place of a root set. `RootSet.add` has 1.5% of a planner's time, and 3% of its bytes.
+- **Writing puts straight into the frame.** Puts must ascend by blank, which is known only at the commit, so each image is copied into the request, and that into the frame. Requests' buffers are 7% of the bytes.
