@@ -11,8 +11,6 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 ## Other leads
 
-- **`SlowClusterTest.aProgramThatOnlyWritesToSlowDisksComesOutOfAnOverload`** failed for a while, with disks that were slow from the start, and passed again with no fix once other changes had moved the schedule.
-  So the client's guess at an overload fails for some schedules, as in [shared-overload](bugs/shared-overload.md). Credit from the nodes is to replace that guess.
 - **Waits beside a paused node on a slow network** break the outside check's B7 and G7, as they do at `8f28e373` ([the runs](../results/outside.md#with-leases)). One run of torture broke promise 7 too, with a replan that waited 2,019 ms on a crowded disk. Neither was traced.
 - **A backup of format 3 that mixes two stops** is refused only in some mixtures, since that release recorded too little. The rule in `CopyChoice` has not been tried on the directory's log, where it should catch more.
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.

@@ -1,5 +1,7 @@
 # Overload
 
+**This has been replaced by [credit](credit.md).**
+
 **Decision.** Admit work in the client, for each shard, by how long its queue has stood and how fast answers come. New work waits behind work that has
 begun, and is refused only once the backlog has kept growing. A call is refused as it is made, or not at all.
 

@@ -219,8 +219,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [tester-types-2](tester-types-2.md) | after a loss, a lost field was still read as another, with nobody having vouched | fixed |
 | [tester-types-3](tester-types-3.md) | the first call to meet a line that had been put back could give `WrongTypeException` | fixed |
 | [write-only-overload](write-only-overload.md) | on slow disks, a program that only wrote never came out of an overload | fixed |
-| [busy-sender](busy-sender.md) | beside thousands of its own sends, a program's other calls wait for half their deadline | **open** |
-| [shared-overload](shared-overload.md) | several programs that together flood a shard's disks are not shed | **open** |
+| [busy-sender](busy-sender.md) | beside thousands of its own sends, a program's other calls wait for half their deadline | fixed |
+| [shared-overload](shared-overload.md) | several programs that together flood a shard's disks are not shed | fixed |
 | [six-member-directory](six-member-directory.md) | a directory that had been forced on kept six members | fixed |
 | [cycles-said-to-go-on](cycles-said-to-go-on.md) | `status` said that cycles were going on without some shards, while none could run | fixed |
 | [silent-restore](silent-restore.md) | a program that was left running through a restore was never told why it was refused | fixed |
@@ -262,7 +262,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [rest-verdict](rest-verdict.md) | the simulator took the collector's rests for cycles that had stopped | fixed |
 | [rivals-move](rivals-move.md) | `migrate` can report success for a move that was called off, if a rival then moves the object | fixed |
 | [several-deadlines](several-deadlines.md) | a call on one key of a collection could take several deadlines | fixed |
-| [risen-rate](risen-rate.md) | a program whose rate rises as the network slows is held to its old rate | **open** |
+| [risen-rate](risen-rate.md) | a program whose rate rises as the network slows is held to its old rate | fixed |
 | [tester-exit-1](tester-exit-1.md) | a consumer of an empty channel never exited if the cluster had stopped first | fixed |
 | [tester-exit-2](tester-exit-2.md) | a Spring application whose default handler called `System.exit` never stopped | fixed |
 | [tester-exit-3](tester-exit-3.md) | a JVM waited for ever to put a message back into a cluster that was gone | fixed |

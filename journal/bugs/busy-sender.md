@@ -1,6 +1,6 @@
 # busy-sender: beside thousands of its own sends, a program's other calls wait for half their deadline
 
-**Status.** Open. No call fails, and no numbered promise names it.
+**Status.** Fixed.
 
 **Found by** a tester, on real processes.
 
@@ -9,9 +9,11 @@
 **Cause.** Sends must keep their order, so `AdmissionQueue` never holds them back. But they count against its window, which then never has room, and new work leaves only when half its time has gone.
 Migrations, and transactions that write to several shards without reading, are never held back either, and may do the same.
 
-**Fix.** None was tried. To keep a part of the window for new work [was tried in an overload](../overload.md#refusing-only-at-the-door), and calls reached their deadlines. To leave sends out of the count looks right,
+**Fix.** [Reads and writes have credit apart](../credit.md), so sends take none from reads. Among writes, new work gets one place for every four that go to sends and commits.
+
+**While it was open,** this said of a fix: None was tried. To keep a part of the window for new work [was tried in an overload](../overload.md#refusing-only-at-the-door), and calls reached their deadlines. To leave sends out of the count looks right,
 but the same count decides when a round trip has been measured with few requests under way, and so how an overload ends. That could not be checked in time.
 
-**Tests.** `BusySenderTest.orForTheSends` is expected to fail. Its control, with plain writes, passes.
+**Tests.** `BusySenderTest.orForTheSends` failed, and now passes. Its control, with plain writes, passes.
 
-**Cost.** None.
+**Cost.** See [credit](../credit.md#what-it-costs).

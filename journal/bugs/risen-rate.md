@@ -1,6 +1,6 @@
 # risen-rate: a program whose rate rises as the network slows is held to its old rate
 
-**Status.** Open. It breaks promise 20.
+**Status.** Fixed.
 
 **Found by** the simulator, while [tester-overload-2](tester-overload-2.md) was mended. It was there before.
 
@@ -12,10 +12,12 @@ And a flood of writes alone, on disks that have become slow, gets [much less don
 
 **Cause.** Once refusals have begun, the window has room for the least round trip there has been, or for a quarter over the rate from before the queue. If that is too little for what is asked, refusals go on, and each renews the overload.
 
-**Fix.** None. A program would have to try a larger window, and keep it if its round trip did not grow. But to one of many programs that overload a shard, their queue looks just like a slow network: its own window makes little difference to either.
+**Fix.** [Shards grant credit](../credit.md). A shard sets the window of all its programs together, so it can try a larger one and see whether more gets done.
+
+**While it was open,** this said of a fix: None. A program would have to try a larger window, and keep it if its round trip did not grow. But to one of many programs that overload a shard, their queue looks just like a slow network: its own window makes little difference to either.
 All would then widen together. That [was tried](../overload.md#what-was-tried) with the least round trip, and little was refused.
 A node would have to say in its replies how long requests wait there, which changes the wire's format.
 
-**Tests.** `SlowClusterTest.andIfTheRateDoublesJustThen` is expected to fail.
+**Tests.** `SlowClusterTest.andIfTheRateDoublesJustThen` failed, and now passes.
 
-**Cost.** None.
+**Cost.** See [credit](../credit.md#what-it-costs).

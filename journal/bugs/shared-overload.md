@@ -1,6 +1,6 @@
 # shared-overload: several programs that together flood a shard's disks are not shed
 
-**Status.** Open. It breaks promise 20. No data is lost.
+**Status.** Fixed.
 
 **Found by** a tester, on three real nodes whose disks were limited to 5 MB a second. The tests' slow disks had taken a fixed time for each write, however large. It is the same before `a04b9640`.
 
@@ -12,10 +12,12 @@ One client that offered as much was shed well. Three kept up the rate, but their
 When it queues again, its whole backlog counts as the burst, and an overload must double that. But deadlines cap the backlog, so past half of that cap it is never an overload again.
 Meanwhile the others' queue is taken for a slow disk, which widens the window.
 
-**Fix.** None. The tester tried leaving out the rule of 500 ms for writes, which only delayed the collapse. Nothing else was tried.
+**Fix.** [Shards grant credit](../credit.md), so the queue stays in the programs, and each has only its own to judge.
+
+**While it was open,** this said of a fix: None. The tester tried leaving out the rule of 500 ms for writes, which only delayed the collapse. Nothing else was tried.
 As in [risen-rate](risen-rate.md), a program can't tell the others' queue from a slow cluster. A bound on the calls that each program has in flight should avoid it, but that has not been tested.
 
-**Tests.** `SharedOverloadTest.soAreSeveralThatDoTogether` is expected to fail. In the simulator, six programs offer 550 writes a second to a shard that can do about 275. Of the 5,500 in the last 10 s of 50, at least 2,200 should be done.
+**Tests.** `SharedOverloadTest.soAreSeveralThatDoTogether` failed, and now passes. In the simulator, six programs offer 550 writes a second to a shard that can do about 275. Of the 5,500 in the last 10 s of 50, at least 2,200 should be done.
 In ten seeds, 0 to 216 were, none was refused at once, and the rest failed late. The test beside it has one program offer the same, and passes: in six seeds, about 2,700 were done and none failed late.
 
-**Cost.** None.
+**Cost.** See [credit](../credit.md#what-it-costs).

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyHeader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,10 +91,26 @@ class ClientReadQuorumTest {
     }
 
     @Test
-    void aMemberThatTheLeaderDidNotNameDoesNotAndTheReadIsSentAgain() {
+    void aMemberThatTheLeaderDidNotNameDoesNotAndTheLeaderIsAskedInstead() {
+        stage.reply(askedToConfirm(), outcome(Outcome.OK));
+        assertEquals(7, result(read));
+    }
+
+    @Test
+    void aLeaderOfALaterTermDoesNotAndTheReadIsSentAgain() {
+        Stage.Sent asked = askedToConfirm();
+        Writer reply =
+                frame(MessageType.REPLY, 1).i64(asked.number()).code(Outcome.OK).i32(0);
+        new ReplyHeader().set(Stage.TERM + 1, Milestone.NONE).stamp(reply);
+        stage.deliver(1, reply);
+        assertFalse(read.isDone());
+        assertEquals(number, stage.one(MessageType.READ).number());
+    }
+
+    private Stage.Sent askedToConfirm() {
         answerTermCheck(number, 23, 4);
         assertFalse(read.isDone());
         stage.pass(20);
-        assertEquals(number, stage.one(MessageType.READ).number());
+        return stage.one(MessageType.READ);
     }
 }

@@ -9,6 +9,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MessageType;
@@ -49,6 +50,7 @@ final class Stage implements Loop {
     static final long MS = 1_000_000;
     static final int PROGRAM = 7;
     static final long TERM = 5;
+    static final int CREDIT_BYTES = 128 << 10;
 
     /** The slot of the first blank that the stage grants. The rest follow it, whatever their shards. */
     static final int FIRST_BLANK = 1000;
@@ -60,6 +62,11 @@ final class Stage implements Loop {
 
     /** The version that renewals name. */
     long latestMap = 1;
+
+    /** What the answers to pings say of the writes that a leader has (A5). */
+    long lastRun;
+
+    long lastTaken;
 
     final int[] leaders = {1, 1, 2, 3};
     /** The client's loops that get no turns. */
@@ -158,7 +165,11 @@ final class Stage implements Loop {
 
     static Writer frame(MessageType type, int group) {
         Writer frame = new Writer().begin(type, group);
-        if (type.isReply()) new ReplyHeader().set(TERM, Milestone.NONE).write(frame);
+        if (type.isReply())
+            new ReplyHeader()
+                    .set(TERM, Milestone.NONE)
+                    .granting(CREDIT_BYTES, Bottleneck.NONE)
+                    .write(frame);
         return frame;
     }
 
@@ -368,6 +379,11 @@ final class Stage implements Loop {
                     : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
                             .i64(isPing ? frame.number() : latestMap);
             if (!isPing && leaders[group] == at) Milestone.NONE.write(answer.i32(0)); // no shortages
+            if (isPing && leaders[group] == at)
+                new ReplyHeader()
+                        .set(TERM, Milestone.NONE)
+                        .writing(lastRun, lastTaken)
+                        .stamp(answer);
             answer(at, answer);
             return true;
         }

@@ -11,7 +11,9 @@ import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.shard.access.Pins;
+import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Demand;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -36,6 +38,7 @@ import io.driftwood.wire.message.WatchMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +78,8 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
+    private final CreditPool readCredit;
+    private final CreditPool writeCredit;
     private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private final Account readAccount;
@@ -87,12 +92,16 @@ final class RequestHandler {
     private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int clientsAfterTidying;
     private int fencedAtTidying;
+    private long applyingSinceNs;
     final Referrers referrers;
     final Watches watches;
     long requests;
 
     /** What this leader knows of a program beyond its {@link ClientSession}. */
     private final class ClientConnection implements Consumer<Writer> {
+        final long id;
+        final CreditPool.Share readShare = new CreditPool.Share();
+        final CreditPool.Share writeShare = new CreditPool.Share();
         Link link;
         long lastProposed;
 
@@ -106,13 +115,16 @@ final class RequestHandler {
 
         long floodedNs;
 
-        ClientConnection(Link link) {
+        ClientConnection(long id, Link link) {
+            this.id = id;
             this.link = link;
         }
 
+        /** Sends the reply to the WRITE that is being applied. */
         @Override
         public void accept(Writer frame) {
-            reply(link, frame);
+            reply(this, true, link, frame);
+            writeCredit.worked(loop.nanoTime() - applyingSinceNs);
         }
     }
 
@@ -134,6 +146,8 @@ final class RequestHandler {
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, this::due);
+        this.readCredit = new CreditPool(beganNs);
+        this.writeCredit = new CreditPool(beganNs);
         this.referrers = new Referrers(state);
         this.watches = new Watches(
                 state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
@@ -159,10 +173,23 @@ final class RequestHandler {
         }
     }
 
-    private void reply(Link to, Writer frame) {
+    /** A1. It comes just before the READ or WRITE that brought it. */
+    void asked(long id, boolean writes, Link from, Demand demand) {
+        ClientConnection client = state.collector.isFenced(SessionId.program(id)) ? null : admit(id, from);
+        if (client == null) return;
+        if (writes) writeCredit.asked(client.writeShare, demand, loop.nanoTime());
+        else readCredit.asked(client.readShare, demand, loop.nanoTime());
+    }
+
+    private void reply(ClientConnection client, boolean toWrite, Link to, Writer frame) {
         LogPosition committed = group.committed();
-        header.set(group.term(), new Milestone(committed.past(), committed.index()))
-                .stamp(frame);
+        header.set(group.term(), new Milestone(committed.past(), committed.index()));
+        ClientSession session = state.sessions.get(client.id);
+        header.writing(session == null ? 0 : session.lastWrite, client.lastProposed);
+        if (!toWrite) header.granting(readCredit.grant(client.readShare), readCredit.bottleneck());
+        else if (isHeldBack(client)) header.granting(1, Bottleneck.COLLECTOR);
+        else header.granting(writeCredit.grant(client.writeShare), writeCredit.bottleneck());
+        header.stamp(frame);
         to.send(frame);
     }
 
@@ -193,8 +220,10 @@ final class RequestHandler {
     }
 
     private void queueRead(long id, ClientConnection client, Link from, Reader body, MessageType type) {
-        if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                && reads.add(id, from, body, type, priority(client.readsWaiting, body))) client.readsWaiting++;
+        if (client.readsWaiting >= MessageType.MAX_WRITES_IN_FLIGHT
+                || !reads.add(id, from, body, type, priority(client.readsWaiting, body))) return;
+        client.readsWaiting++;
+        readCredit.countInside(1, loop.nanoTime());
     }
 
     private static Priority priority(int framesWaiting, Reader body) {
@@ -217,11 +246,14 @@ final class RequestHandler {
     private void due(long id, Link from, Reader body, MessageType type) {
         ClientConnection client = clients.get(id);
         if (client != null) client.readsWaiting--;
-        read(id, from, body, type);
+        long nowNs = loop.nanoTime();
+        readCredit.countInside(-1, nowNs);
+        // Only the connections of fenced programs are ever forgotten.
+        if (!refuseIfFenced(id, from)) read(Objects.requireNonNull(client), from, body, type, nowNs);
     }
 
-    private void read(long id, Link from, Reader body, MessageType type) {
-        if (refuseIfFenced(id, from)) return;
+    private void read(ClientConnection client, Link from, Reader body, MessageType type, long sinceNs) {
+        long id = client.id;
         if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the outage boundary
             // first.
@@ -238,9 +270,13 @@ final class RequestHandler {
             provisionalReply.set(group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
-        requests += interpreter.run(
+        int bytes = body.remaining() - out.length();
+        int count = interpreter.run(
                 body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
-        reply(from, out);
+        requests += count;
+        readCredit.answered(client.readShare, Demand.cost(bytes + out.length(), count), sinceNs);
+        reply(client, false, from, out);
+        readCredit.worked(loop.nanoTime() - sinceNs);
         out.reset(MAX_IDLE_BYTES);
         interpreter.passedOn().send(id, routes);
     }
@@ -270,7 +306,7 @@ final class RequestHandler {
             if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
                 propose(id, client, body);
             } else {
-                state.sessions.resend(session, number, client);
+                state.sessions.resend(session, number, frame -> reply(client, true, from, frame));
             }
             return;
         }
@@ -310,6 +346,7 @@ final class RequestHandler {
         record.raw(body.array(), body.position(), body.remaining());
         log.endRecord();
         client.writesWaiting++;
+        writeCredit.countInside(1, loop.nanoTime());
         return true;
     }
 
@@ -330,7 +367,7 @@ final class RequestHandler {
         // Sessions outlast the term, so they are counted too.
         boolean hasSessionRoom = state.sessions.count() < most || state.sessions.get(id) != null;
         if (clients.size() >= most || !hasSessionRoom) return null;
-        client = new ClientConnection(from);
+        client = new ClientConnection(id, from);
         clients.put(id, client);
         return client;
     }
@@ -348,6 +385,8 @@ final class RequestHandler {
         ClientConnection client = clients.get(id);
         if (client == null) return null;
         client.writesWaiting--;
+        applyingSinceNs = loop.nanoTime();
+        writeCredit.countInside(-1, applyingSinceNs);
         return client;
     }
 
@@ -355,12 +394,14 @@ final class RequestHandler {
         return collector.clientRoots(id);
     }
 
-    /** A frame of so many requests has been applied, and has added so many references to the remote SATB queue. */
-    void wrote(long id, int count, long remoteCuts) {
+    /** A frame of so many requests and bytes has been applied, and has added so many references to the remote SATB queue. */
+    void wrote(long id, int count, int bytes, long remoteCuts) {
         requests += count;
         collector.noteChange();
-        ClientConnection client = remoteCuts < FLOOD_CUTS ? null : clients.get(id);
+        ClientConnection client = clients.get(id);
         if (client == null) return;
+        writeCredit.answered(client.writeShare, Demand.cost(bytes, count), applyingSinceNs);
+        if (remoteCuts < FLOOD_CUTS) return;
         client.hasFlooded = true;
         client.floodedNs = loop.nanoTime();
     }

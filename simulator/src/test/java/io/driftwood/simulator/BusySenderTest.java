@@ -7,7 +7,6 @@ import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
-import io.driftwood.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A1: a program's reads, beside thousands of its own writes to the same shard. Their deadline is 2 s. */
@@ -20,7 +19,6 @@ class BusySenderTest {
     }
 
     @Test
-    @KnownBug("busy-sender")
     void orForTheSends() {
         assertReadsAreQuick(true);
     }

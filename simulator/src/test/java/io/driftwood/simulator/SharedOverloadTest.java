@@ -23,7 +23,6 @@ import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.StorageSettings;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +75,6 @@ class SharedOverloadTest {
     }
 
     @Test
-    @KnownBug("shared-overload")
     void soAreSeveralThatDoTogether() {
         survivesTwice(6);
     }

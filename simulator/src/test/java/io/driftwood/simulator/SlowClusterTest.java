@@ -10,13 +10,15 @@ import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.NetworkProfile;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A3 and promise 13: plain calls at a steady rate, as torture's probe makes them, to a cluster that becomes slow and is not full. */
 @Slow
@@ -74,7 +76,6 @@ class SlowClusterTest {
     }
 
     @Test
-    @KnownBug("risen-rate")
     void andIfTheRateDoublesJustThen() {
         try (var scene = new ContentionScene(CELLS, 200 * US, 1)) {
             probe(scene, 3 * PROBES_PER_SECOND);
@@ -86,10 +87,10 @@ class SlowClusterTest {
     }
 
     /** Promise 20. The shard does 7,000 to 12,000 writes a second on such disks, since only so many may be unanswered. */
-    @ParameterizedTest(name = "slow from the start: {0}")
-    @ValueSource(booleans = {true, false})
-    void aProgramThatOnlyWritesToSlowDisksComesOutOfAnOverload(boolean isSlowAtFirst) {
-        try (var scene = new ContentionScene(1, 200 * US, 1)) {
+    @ParameterizedTest(name = "slow from the start: {0}, seed {1}")
+    @MethodSource("slowAtFirstOrNot")
+    void aProgramThatOnlyWritesToSlowDisksComesOutOfAnOverload(boolean isSlowAtFirst, long seed) {
+        try (var scene = new ContentionScene(1, 200 * US, seed)) {
             scene.world.allowEvents(Long.MAX_VALUE);
             Ref cell = scene.program.cells.getFirst();
             if (isSlowAtFirst) slowDisks(scene, 80);
@@ -117,6 +118,13 @@ class SlowClusterTest {
             scene.runFor(2);
             assertEquals(failedAtFirst, failed(List.of(usual)), usual::toString);
         }
+    }
+
+    /** {@code -Doverload.seeds=100} runs the first hundred. */
+    static Stream<Arguments> slowAtFirstOrNot() {
+        return LongStream.rangeClosed(1, Integer.getInteger("overload.seeds", 3))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(true, seed), Arguments.of(false, seed)));
     }
 
     private static void assertNoneFailsInTheEnd(ContentionScene scene, List<Calls> all) {

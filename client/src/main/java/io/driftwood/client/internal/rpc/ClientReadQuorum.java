@@ -6,7 +6,9 @@ import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.LeaderLocator;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.TermCheckMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -38,6 +40,11 @@ public final class ClientReadQuorum {
 
     /** Any check of this number or a higher one was asked for after the program's latest report of its roots began. */
     private long firstSinceReport = 1;
+    /** The numbers of the unanswered questions to the leader, and its latest answer. */
+    private final ArrayDeque<Long> askedOfLeader = new ArrayDeque<>(1);
+
+    private long confirmedNumber;
+    private long confirmedTerm;
 
     /** What a leader says of itself in a provisional reply. */
     record Claim(long term, long[] quorumPeers) {}
@@ -81,7 +88,30 @@ public final class ClientReadQuorum {
     boolean confirm(long number, Claim claim) {
         for (int i = 0; i < members.size(); i++)
             if (members.get(i).number >= number && members.get(i).supports(claim)) return true;
-        return false;
+        return confirmedNumber >= number && confirmedTerm == claim.term;
+    }
+
+    /** Whether no follower has confirmed the frame's term in time, and the leader has not been asked in their place. */
+    boolean mustAskLeader(RequestFrame frame) {
+        return isLate(frame.sentNs)
+                && (askedOfLeader.isEmpty() ? confirmedNumber : askedOfLeader.getLast()) < frame.number;
+    }
+
+    /** A leader has itself confirmed before it answers a plain READ that has a request, even one that reads nothing. */
+    void askLeader(Link leader, long number, long resolved) {
+        askedOfLeader.removeIf(earlier -> earlier <= resolved);
+        askedOfLeader.add(number);
+        highestAsked = number;
+        leader.send(
+                encoder.frame(shard, new ReadMessage().set(number, resolved)).i32(0));
+    }
+
+    /** Returns whether the reply with this number answers {@link #askLeader}. */
+    boolean leaderAnswered(long number, long term) {
+        if (!askedOfLeader.remove(number) || number < confirmedNumber) return false;
+        confirmedNumber = number;
+        confirmedTerm = term;
+        return true;
     }
 
     /** G2. */

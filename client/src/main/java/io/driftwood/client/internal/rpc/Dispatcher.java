@@ -110,7 +110,6 @@ public final class Dispatcher implements OutcomeHandler {
         request.deadlineNs = deadlineNs;
         Invariants.check(request.hold == null, "R5: a request is submitted once");
         request.hold = listener.submitted(request);
-        sessions.backlog.requests++;
         return true;
     }
 
@@ -499,7 +498,6 @@ public final class Dispatcher implements OutcomeHandler {
     }
 
     private void end(Request request, boolean ran) {
-        if (!request.ended) sessions.backlog.requests--;
         request.ended = true;
         if (request.hold != null) request.hold.release();
         withdrawClaim(request);
