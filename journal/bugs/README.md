@@ -241,6 +241,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [lost-alternative](lost-alternative.md) | after a loss, a record inside another could be read by the fields of another version | fixed |
 | [limit-lifted-early](limit-lifted-early.md) | a node that returned with less memory could load more than fitted | fixed |
 | [missing-head-record](missing-head-record.md) | `restore --allow-killed` took a log that was cut short, if its records were gone too | fixed |
+| [no-room-for-a-copy](no-room-for-a-copy.md) | a node whose disk was too full to catch up passed for healthy | fixed |
 | [no-room-in-an-outage](no-room-in-an-outage.md) | a shard with a leader refused every new object while other shards were down | fixed |
 | [lost-index-entry](lost-index-entry.md) | after a loss, a write blamed an index's function for an entry that the recovery had lost | fixed |
 | [hasty-recovery](hasty-recovery.md) | a shard that had gone back to snapshots served for a moment, though the directory was up | fixed |
