@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's planner processes. */
@@ -38,6 +39,7 @@ public final class PlannerProcesses implements AutoCloseable {
             if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             command.addAll(jvmOptions());
+            if (options.plannerLoops > 1) command.addAll(jvmOptionsFor(options.plannerLoops));
             if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
                 command.add(collector());
             command.addAll(options.plannerJvm);
@@ -55,6 +57,13 @@ public final class PlannerProcesses implements AutoCloseable {
         options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS))
                 .loops(Integer.parseInt(args[5]));
         Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
+    }
+
+    /** As much heap, and as many threads to collect it, as so many planners with one loop each would have. */
+    private static List<String> jvmOptionsFor(int loops) {
+        return Stream.of("-Xms%d000m", "-Xmx%d000m", "-XX:ConcGCThreads=%d", "-XX:ParallelGCThreads=%d")
+                .map(option -> option.formatted(loops))
+                .toList();
     }
 
     static void endWithParentOrFailure() {
