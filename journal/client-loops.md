@@ -44,3 +44,19 @@ Spreading only blocking calls would keep most of that promise. But a scope gets 
 Two seeds in five give each program up to three more loops, some of them slow and some started late. Each call and each kept handle has a scope of its own, so most references cross.
 Seeds catch `crossing-not-exported`, `report-of-one-loop` and `loops-share-numbers` at once. They did not catch `lent-set-released-at-once` in 120, since that needs a loop to lag by a whole cycle.
 It is scripted in `SeveralLoopsTest`, with `report-without-loop-barrier`, `contact-by-other-loop` and `milestones-per-loop`. The simulator has one thread, so races on memory are left to `ClientLoopsTest` and the benchmark's audit.
+
+## How many loops
+
+Every 50 ms the first loop looks at how busy each has been. Two periods over 80% add a loop, and a second in which one fewer would have been under 70% leaves one idle. New scopes go to the loops in turn, and a sixtieth of them
+moves from the busiest to the idlest while those differ by a tenth. **These thresholds are guesses.** A loop that sends small packets looks busy long before it is full, so the length of its turns may be the better signal.
+
+## What has been measured
+
+**The gain has not been timed on a quiet machine.** To do that, compare `bench --plain --planners 4` with `--planners 1 --planner-loops 4` and with `--planners 1`. The figures below are from single profiles on five crowded cores,
+which three nodes shared with one planner, and can only steer.
+
+- Three loops that were offered 200,000 replans a second, and then 70,000, never caught up: they did 31,000, with no wrong answer. The JVM's one collecting thread took 29% of the planner's time.
+  The benchmark now gives a planner as much heap and as many such threads as it has loops. I did not establish that this was the whole cause.
+- With futures, at 30,000 a second, a fifth of the loop's time is writing to sockets. The way to and from the loop has no large cost. The largest is `CompletableFuture`'s compare-and-set, at 3%, and then the root sets, at 2%.
+  So I made no change there, and did not let calls be their own letters in the mailbox, which would save 24 bytes each.
+- With blocking calls, about a tenth of all time goes to waking and parking carriers, and 2% to the stack traces of lost conflicts. Much of the rest looks like cache misses, since a transaction changes cores at every wait.
