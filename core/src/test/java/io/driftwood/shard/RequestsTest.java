@@ -48,6 +48,21 @@ class RequestsTest {
         assertEquals(0, rig.leader.pins().length);
     }
 
+    /** A second fill would be undone to a blank, on which the earlier changes would then be undone, out of bounds. */
+    @Test
+    void aBatchCannotFillOneOfItsOwnObjectsByItsGuessedReference() {
+        for (Op fill : List.of(Op.PUTS, Op.SET_IMAGE)) {
+            try (Rig fresh = new Rig(1 << 20)) {
+                // A name that is used before its image has come has no size class, and so opens the second word.
+                Writer request = Rig.allocation(new Writer(), Refs.name(1));
+                request.code(fill).i64(Refs.of(Rig.SHARD, 64, 1)).i64(ObjectLayout.header(0, 0, 0, 0));
+                Outcome expected = fill == Op.PUTS ? Outcome.BAD_ARGUMENT : Outcome.UNDELIVERED;
+                assertEquals(expected, Outcome.read(fresh.write(Rig.allocation(request))));
+                assertEquals(0, fresh.leader.objects().length);
+            }
+        }
+    }
+
     @Test
     void aQueuedMessageCannotBeReachedChangedOrMoved() {
         long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();
