@@ -326,4 +326,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | an assumption |
 | [wrong-cluster-command](wrong-cluster-command.md) | an operator's command went to another cluster, which had taken a node's address | fixed |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | fixed |
+| [sorted-cuts-not-sent](sorted-cuts-not-sent.md) | a mark ends without the remote references that a wide object lost | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

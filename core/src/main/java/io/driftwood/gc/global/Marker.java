@@ -140,6 +140,14 @@ public final class Marker implements Tracer.Policy {
         satbDue = Math.max(satbDue, state.remoteSatb().start());
     }
 
+    /**
+     * G11: the unsorted cuts from this position on have begun to join the remote SATB queue. Those that were due are still
+     * due there, and no later activity need come to say so.
+     */
+    public void cutsSorted(long from) {
+        if (isTracing() && from < cutsDue) satbDue = state.remoteSatb().end();
+    }
+
     private boolean isTracing() {
         return outbox != null && state.phase() == Phase.TRACING;
     }

@@ -234,6 +234,7 @@ public final class ShardCollector {
     private void sortCuts(Reader record) {
         if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
         LongQueue queue = state.unsortedCuts();
+        long from = queue.start();
         long end = record.i64();
         while (queue.start() < end) {
             long ref = queue.get(queue.start());
@@ -241,6 +242,7 @@ public final class ShardCollector {
             queue.dropBefore(queue.start() + 1);
             barrier.enqueue(ref);
         }
+        if (leader != null) leader.marker.cutsSorted(from);
     }
 
     private void satbTrimmed(Reader record) {
