@@ -153,6 +153,9 @@ public final class CycleState {
     public void beginSweeping() {
         check(phase == Phase.TRACING && !opening, "G6: only a finished mark is swept");
         phase = Phase.SWEEPING;
+        // Nothing drains these any more, and while they were long, writes would be held back (G9).
+        remoteSatb.dropBefore(remoteSatb.end());
+        unsortedCuts.dropBefore(unsortedCuts.end());
     }
 
     /** G9: the queue has been acknowledged up to this position. */

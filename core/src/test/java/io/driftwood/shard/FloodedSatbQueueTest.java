@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.gc.GcCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -111,6 +112,21 @@ class FloodedSatbQueueTest {
         rig.barrierOn(1);
         for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < 5);
         for (int writes = 0; writes < 5; writes++) assertTrue(other.replaceOne());
+    }
+
+    @Test
+    void nobodyWaitsOnceTheMarkIsOver() {
+        Client writer = new Client();
+        rig.setRoot(writer.object);
+        for (int garbage = 0; garbage < 3; garbage++) rig.results(image(new Writer().code(Op.ALLOCATE)));
+        rig.barrierOn(1);
+        rig.trace(1);
+        while (!rig.poll().passive()) step(Integer.MAX_VALUE);
+        for (int writes = 0; writer.replaceAll(); writes++) assertTrue(writes < 5);
+        rig.command(new GcCommand.Sweep(1));
+        rig.failOver();
+        assertEquals(Phase.SWEEPING, rig.poll().phase());
+        assertTrue(writer.replaceAll());
     }
 
     @Test
