@@ -23,11 +23,6 @@ public interface ForwardingLink extends Link {
     }
 
     @Override
-    default Link firstHop() {
-        return next().firstHop();
-    }
-
-    @Override
     default int queuedBytes() {
         return next().queuedBytes();
     }

@@ -62,11 +62,6 @@ public interface Link {
     /** Whether the link is connected now. Asking an outgoing link that is not starts a connection, as sending does. */
     boolean isConnected();
 
-    /** What its frames travel on first. Frames of links that have the same one can share a packet. */
-    default Link firstHop() {
-        return this;
-    }
-
     /** Bytes waiting to leave. Bulk senders hold back while this is high. */
     int queuedBytes();
 

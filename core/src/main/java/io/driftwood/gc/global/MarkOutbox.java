@@ -43,7 +43,7 @@ final class MarkOutbox {
 
     /**
      * A batch that is not full costs a packet and a commit all the same. In a large cluster the tail of a mark could
-     * send one to every shard in every turn, so their packets are rationed.
+     * send one to every shard in every turn, so they are rationed.
      */
     private static final long SHORT_BATCH_GAP_NS = 500_000;
 
@@ -97,11 +97,6 @@ final class MarkOutbox {
         final int shard;
         final ArrayDeque<MarkBatch> unsent = new ArrayDeque<>();
         final ArrayDeque<MarkBatch> inFlight = new ArrayDeque<>();
-
-        /** As it was when this began to wait. */
-        @Nullable
-        Link firstHop;
-
         boolean isWaiting;
         boolean isFilled;
         int doublings;
@@ -192,8 +187,6 @@ final class MarkOutbox {
     private void enqueue(Destination to) {
         if (to.isWaiting) return;
         to.isWaiting = true;
-        Link link = routes.toLeader(to.shard);
-        to.firstHop = link == null ? null : link.firstHop();
         waiting.add(to);
     }
 
@@ -231,23 +224,14 @@ final class MarkOutbox {
         shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
         while ((drained || isFlushing()) && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
             if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
-            sendPacket(nowNs);
+            Destination to = waiting.remove();
+            to.isWaiting = false;
+            // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
+            if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
+            sendFirst(to, nowNs);
+            shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
         }
         return resendNs / 2;
-    }
-
-    /** Sends the oldest short batch, and all others that go through the same relay or to the same node. */
-    private void sendPacket(long nowNs) {
-        Link hop = waiting.element().firstHop;
-        int before = batchesInFlight;
-        waiting.removeIf(to -> {
-            if (to.firstHop != hop) return false;
-            to.isWaiting = false;
-            // Otherwise it is queued again when an acknowledgement comes, and its batch grows meanwhile.
-            if (!to.unsent.isEmpty() && to.inFlight.size() <= 1) sendFirst(to, nowNs);
-            return true;
-        });
-        if (batchesInFlight > before) shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
     }
 
     private void sendFullBatches(long nowNs) {
