@@ -15,6 +15,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The barrier and the termination test](barrier-and-termination.md) | Trace globally, with Yuasa's deletion barrier, and end the mark with two waves of polls | Five dead plans in six are cycles across nodes, which counting can't free |
 | [Marks in the log](marks-in-the-log.md) | Replicate marks, so that a failover does not lose the cycle | It costs nothing measurable: cycles of 0.90 to 0.96 s, against 0.94 to 1.00 |
 | [Churn](churn.md) | Log a mark's progress and its result, and let one full cycle wait for programs that keep dying | A scale model's heap was full in 258 s, and now lasts half an hour |
+| [A cheaper mark](cheap-marks.md) | Trace in the order of slots, and take arriving marks by slot | 56 ns an object, against about 110. Letting the loop sleep in a trace gained nothing |
+| [The ration of short batches](rationed-marks.md) | 2,000 a second from each leader, in a cluster of any size | An idle cycle on 1,000 simulated nodes takes 0.9 s, against 10 |
 | [Deep graphs](deep-graphs.md) | Probe between sampled waypoints, and follow the shortcuts at one shard | A cycle beside a chain of a million went from 364 s to 5.2 |
 | [Outages](outages.md) | While a party is absent, collect what was born since it left | The heap would otherwise double in 7 minutes; the price is one bit an object |
 | [Leases](leases.md) | The default lease is 30 s to ten minutes, ended early when a shard is about to fill | With ten minutes, one death left 28 of 180,000 replans to succeed |

@@ -1,9 +1,9 @@
 package io.driftwood.shard;
 
-import io.driftwood.gc.GcCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;

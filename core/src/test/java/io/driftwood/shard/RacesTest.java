@@ -249,7 +249,6 @@ class RacesTest {
             while (refs.hasMore()) head = refs.i64();
         }
         rig.setRoot(head);
-        rig.nowNs += 1_000_000_000; // a long trace rests now and then if objects have just been allocated
         rig.barrierOn(1);
         rig.trace(1);
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());

@@ -33,9 +33,6 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     private static final int SWEEP_WORK = 512;
 
-    /** How long a loop may sleep in the middle of a trace. */
-    private static final long REST_NS = 1_000_000;
-
     /** Of the remote SATB queue. Marks that keep pace leave it shorter. */
     private static final double BEHIND_FULLNESS = 0.25;
 
@@ -215,7 +212,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         return true;
     }
 
-    /** Does at most one slice of collection, and returns whether the loop should go straight on to another turn. */
+    /** Does at most one slice of collection, and returns whether it did. */
     public boolean slice() {
         long startNs = loop.nanoTime();
         long startCpuNs = loop.cpuTime(startNs);
@@ -231,8 +228,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         long endNs = loop.nanoTime();
         pacer.end(work, canTrace(), endNs);
         counters.slice(startNs, endNs, loop.cpuTime(endNs) - startCpuNs);
-        if (pacer.mayRest()) alarm.ringWithin(REST_NS, endNs);
-        return !pacer.mayRest();
+        return true;
     }
 
     /**

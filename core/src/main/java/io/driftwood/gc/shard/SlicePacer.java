@@ -3,23 +3,20 @@ package io.driftwood.gc.shard;
 /**
  * Decides how much a leader traces in each turn. Work is counted in objects and references visited.
  *
- * <p>A request passes through many turns, and waits for a slice in each. So while programs allocate, a trace is spread as
- * thinly as will keep up with them, and the loop may sleep though objects are grey. When they don't, it runs flat out.
+ * <p>A request passes through many turns, and waits for a slice in each. So a trace is spread as thinly as will keep up with
+ * allocation. A loop that has time to spare takes more turns, with the least slice in each.
  */
 final class SlicePacer {
     /** With two or three references in an object, the heap is marked by the time that it has grown by a seventh. */
     private static final long WORK_PER_ALLOCATION = 22;
 
-    /** However little is allocated, a trace gets about a tenth of the loop's time. */
-    private static final long NS_PER_MIN_WORK = 125;
+    /** However little is allocated, a trace gets about a twentieth of the loop's time. */
+    private static final long NS_PER_MIN_WORK = 400;
 
     /** References are leased in bursts, so the work that they bring is spread over about this long. */
     private static final long SMOOTHING_NS = 20_000_000;
 
-    /** A shard that has allocated nothing for so long has no writers to be gentle with. */
-    private static final long QUIET_NS = 100_000_000;
-
-    /** The work that may be saved up, which is a few milliseconds' worth. So a small heap's trace never rests. */
+    /** The work that may be due at once, which is a few milliseconds' worth. The rest stays owed. */
     private static final long MAX_CREDIT = 1 << 18;
 
     private static final long MIN_SLICE_NS = 100_000;
@@ -34,9 +31,8 @@ final class SlicePacer {
     /** Work that allocation has brought, and that has not become credit yet. */
     private long owed;
 
-    private long credit = MAX_CREDIT;
+    private long credit;
     private long allocated;
-    private long allocatedAtNs;
     private long startNs;
     private long endNs;
     private boolean wasTracing;
@@ -45,14 +41,12 @@ final class SlicePacer {
     SlicePacer(int sliceWork, long allocated, long nowNs) {
         this.sliceWork = sliceWork;
         this.allocated = allocated;
-        this.allocatedAtNs = nowNs - QUIET_NS;
         this.startNs = nowNs;
         this.endNs = nowNs;
     }
 
     /** Begins a slice, and returns the most work for it. */
     int begin(long allocatedNow, long nowNs) {
-        if (allocatedNow != allocated) allocatedAtNs = nowNs;
         owed += WORK_PER_ALLOCATION * (allocatedNow - allocated);
         allocated = allocatedNow;
         long elapsedNs = nowNs - startNs;
@@ -62,7 +56,7 @@ final class SlicePacer {
         owed = Math.max(0, owed - earned);
         startNs = nowNs;
         int slices = Math.clamp(othersNs() / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE);
-        return Math.clamp(isQuiet() ? sliceWork : credit, Math.ceilDiv(sliceWork, 256), slices * sliceWork);
+        return Math.clamp(credit, Math.ceilDiv(sliceWork, 256), slices * sliceWork);
     }
 
     /** The most time for the slice, given what is left of the turn's budget. A trace that is behind takes a third of the loop. */
@@ -76,19 +70,10 @@ final class SlicePacer {
 
     /** @param isTracing whether there is more that could be done at once */
     void end(int work, boolean isTracing, long nowNs) {
-        credit = Math.max(0, credit - work);
+        credit = isTracing ? Math.max(0, credit - work) : 0;
         if (!isTracing) owed = 0;
         wasTracing = isTracing;
         endNs = nowNs;
-    }
-
-    /** Whether the trace has done all that is due, so that the loop may sleep for a moment. */
-    boolean mayRest() {
-        return wasTracing && credit == 0 && !isQuiet();
-    }
-
-    private boolean isQuiet() {
-        return startNs - allocatedAtNs >= QUIET_NS;
     }
 
     /** By how many allocations the trace is behind. */

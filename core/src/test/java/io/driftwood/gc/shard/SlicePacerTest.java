@@ -1,7 +1,6 @@
 package io.driftwood.gc.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
@@ -21,7 +20,6 @@ class SlicePacerTest {
         IntSummaryStatistics slices = run(500 * US, 800, 10);
         assertEquals(22 * 800_000, (double) slices.getSum(), 500_000);
         assertTrue(slices.getMax() < 2 * slices.getMin(), slices::toString);
-        assertTrue(pacer.mayRest());
     }
 
     @Test
@@ -31,18 +29,9 @@ class SlicePacerTest {
     }
 
     @Test
-    void aTraceThatIsTooSlowSaysSoAndNeverRests() {
+    void aTraceThatIsTooSlowSaysSo() {
         run(500 * US, 800, 100);
         assertTrue(pacer.backlog() > 500_000);
-        assertFalse(pacer.mayRest());
-    }
-
-    @Test
-    void norDoesOneRestOnceNobodyAllocates() {
-        run(500 * US, 1, 10);
-        assertTrue(pacer.mayRest());
-        run(500 * US, 0, 10);
-        assertFalse(pacer.mayRest());
     }
 
     /** One second of an endless trace, in which references are leased every 10 ms. */
