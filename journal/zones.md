@@ -35,6 +35,8 @@ A cluster that has grown one node at a time is not regrouped.
 A repair into another zone is only a stopgap, so it stops when the node is two thirds full. It gives that zone two of the shard's three copies, which `status` reports. I chose that over staying at two copies,
 since a single node's death is far likelier than a second zone's. The directory is never repaired into a majority in one zone, unless it has only three members.
 
+Seed 6100792, at `f952055c`, left a shard with two copies for good. While it had no leader, balancing had filled the node that came to replace its dead one. So nothing is balanced while such a repair waits.
+
 ## Safe to stop
 
 The first design worked the answer out from `status`. But a node that was stopped half a second ago still looks well there, and a script that rolls zones asks just then. So the coordinator holds the question until every node has reported again, or is absent.

@@ -60,7 +60,7 @@ public final class PlacementPlanner {
             for (GroupModel shard : model.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();
             // Balancing before every new shard has its place would copy members to nodes that are about to fill.
-            if (allPlaced) {
+            if (allPlaced && model.shards.stream().noneMatch(PlacementPlanner::awaitsLeaderForRepair)) {
                 new Balancer(model, settings, planner.steps).balance();
                 new MemoryBalancer(model, settings).balance();
                 new LoadBalancer(model, settings).balance();
@@ -70,6 +70,11 @@ public final class PlacementPlanner {
         handover.holdBack();
         Suspensions.assign(model);
         return model.toMap();
+    }
+
+    /** Balancing meanwhile could spread the free memory so thin that no node had room for its new member. */
+    private static boolean awaitsLeaderForRepair(GroupModel shard) {
+        return shard.isUnheard() && first(shard, node -> node.liveness == Liveness.DEAD) != null;
     }
 
     /** The shards that could replace a dead or draining member, if any node could take one. */

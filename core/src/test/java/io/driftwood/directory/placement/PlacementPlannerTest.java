@@ -111,6 +111,18 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void aNewNodeIsKeptForTheShardsThatCannotBeRepairedYet() {
+        ObedientCluster model = new ObedientCluster().join(6).settle();
+        int[] trio = model.map.shards().getLast().nodes();
+        model.map.shards().forEach(shard -> model.bytes.put(shard.id(), 3 * GB / 2));
+        model.down.put(trio[0], NodeObservations.Liveness.DEAD);
+        model.down.put(trio[1], NodeObservations.Liveness.DEAD);
+        assertEquals(0, model.join(1).settle().copies);
+        model.down.remove(trio[1]);
+        assertEquals(0, model.settle().on(trio[0]).count());
+    }
+
+    @Test
     void aMemberIsNotPutWhereItDoesNotFit() {
         ObedientCluster model = new ObedientCluster().join(6).settle();
         model.map.shards().forEach(shard -> model.bytes.put(shard.id(), 2 * GB - 1));
