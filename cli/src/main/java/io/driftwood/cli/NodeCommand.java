@@ -143,19 +143,20 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--loop-core",
             paramLabel = "N",
-            description = "Keeps this core for the node's loop, and its other busy threads off it. Linux only.")
+            description = "Keeps this core for the node's loops, and its other busy threads off it. Linux only.")
     private @Nullable Integer loopCore;
 
     @Option(
             names = "--loops",
             paramLabel = "N",
-            description = "Threads that serve shards and connections. Default: by the cores that it may use.")
+            description = "How many threads serve its shards. Default: by its cores and its memory.")
     private @Nullable Integer loops;
 
     @Option(
             names = "--shards-per-node",
             paramLabel = "N",
-            description = "How many each node leads at first. Default: one for each loop that holds shards.")
+            description =
+                    "How many each node leads at first. Default: one for each loop with shards, in a small cluster.")
     private @Nullable Integer shardsPerNode;
 
     @Option(
@@ -206,7 +207,7 @@ final class NodeCommand implements Runnable {
         Endpoints endpoints = http == null ? null : new Endpoints(http);
         ServerSettings settings = settings();
         MemoryPlan plan = memoryPlan();
-        JvmTuning.begin(plan.javaHeapBytes(), loopCore);
+        JvmTuning.begin(plan.javaHeapBytes(), loopCore, settings.node().loops().all());
         Server server = Server.startAlone(settings, plan, endpoints);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -299,20 +300,30 @@ final class NodeCommand implements Runnable {
         return StorageSettings.DEFAULT.withDiskBytes(bytes);
     }
 
+    /** An operator who has chosen the number of shards gets no more of them for the loops' sake. */
     private LoopCounts loopCounts() {
-
-        return loops == null ? LoopCounts.ONE : LoopCounts.of(loops);
+        if (loops != null) return LoopCounts.of(loops);
+        long objectBytes = Math.min(
+                memory == null ? Long.MAX_VALUE : Units.parseBytes(memory),
+                Math.min(processBytes(), storage().diskBytes()) / 3);
+        return LoopCounts.byDefault(
+                Runtime.getRuntime().availableProcessors(),
+                objectBytes,
+                Objects.requireNonNullElse(shardsPerNode, LoopCounts.MAX));
     }
 
     private int shardsPerNode() {
-        return shardsPerNode == null ? loopCounts().forShards() : shardsPerNode;
+        return Objects.requireNonNullElse(shardsPerNode, DirectorySettings.DEFAULT.shardsPerNode());
+    }
+
+    private long processBytes() {
+        return processMemory == null ? ClusterPlan.machineBytes() : Units.parseBytes(processMemory);
     }
 
     MemoryPlan memoryPlan() {
-        long processBytes = processMemory == null ? ClusterPlan.machineBytes() : Units.parseBytes(processMemory);
         return memory == null
-                ? MemoryPlan.byDefault(processBytes, shardsPerNode())
-                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes, shardsPerNode());
+                ? MemoryPlan.byDefault(processBytes(), shardsPerNode(), loopCounts())
+                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes(), shardsPerNode(), loopCounts());
     }
 
     ServerSettings settings() {

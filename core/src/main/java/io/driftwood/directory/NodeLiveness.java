@@ -340,6 +340,12 @@ public final class NodeLiveness implements NodeObservations {
     }
 
     @Override
+    public int loopsForShards(int node) {
+        NodeReport report = report(node);
+        return report == null ? 1 : report.loopsForShards();
+    }
+
+    @Override
     public long incarnation(int node) {
         NodeReport report = report(node);
         return report == null ? 0 : report.incarnation();

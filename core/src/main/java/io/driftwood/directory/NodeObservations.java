@@ -28,6 +28,11 @@ public interface NodeObservations {
         return false;
     }
 
+    /** How many shards it could lead side by side, as last heard. */
+    default int loopsForShards(int node) {
+        return 1;
+    }
+
     /** As last heard, or 0. */
     long incarnation(int node);
 

@@ -18,6 +18,7 @@ import java.util.List;
  * @param uptimeNs orders the reports of one incarnation
  * @param diskProblem why it can't write or read, as the rest of a sentence that begins with its name; or empty
  * @param detours who reaches it only through another node
+ * @param loopsForShards how many shards it could lead side by side
  */
 public record NodeReport(
         NodeEntry node,
@@ -29,7 +30,8 @@ public record NodeReport(
         String diskProblem,
         List<MemberReport> members,
         List<Detour> detours,
-        Delays delays) {
+        Delays delays,
+        int loopsForShards) {
 
     /**
      * How long things have taken since its last heartbeat, for comparing it with its peers.
@@ -96,7 +98,7 @@ public record NodeReport(
         process.write(out);
         disk.write(out);
         out.string(diskProblem).list(members, MemberReport::write).list(detours, Detour::write);
-        out.i64(delays.timerNs).i64(delays.roundTripNs);
+        out.i64(delays.timerNs).i64(delays.roundTripNs).u8(loopsForShards);
     }
 
     public static NodeReport read(Reader in) {
@@ -110,6 +112,7 @@ public record NodeReport(
                 in.string(),
                 in.list(MemberReport::read),
                 in.list(Detour::read),
-                new Delays(in.i64(), in.i64()));
+                new Delays(in.i64(), in.i64()),
+                in.u8());
     }
 }

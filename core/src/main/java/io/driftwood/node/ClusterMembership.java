@@ -138,7 +138,8 @@ final class ClusterMembership {
                 Objects.requireNonNullElse(self.loops.trouble(), ""),
                 self.loops.views().flatMap(view -> view.reports().stream()).toList(),
                 self.router.detours(),
-                heartbeats.delays());
+                heartbeats.delays(),
+                self.settings.loops().forShards());
     }
 
     void tick() {

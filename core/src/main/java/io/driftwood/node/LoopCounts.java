@@ -10,13 +10,30 @@ public record LoopCounts(int all, int forShards) {
     public static final int MAX = 16;
     public static final LoopCounts ONE = new LoopCounts(1, 1);
 
+    private static final int MIN_WITH_MAIN_APART = 5;
+    private static final int MAX_BY_DEFAULT = 9;
+    /** A loop and its shards' buffers can take 220 MiB of the Java heap, and each more shard lowers the limit of all. */
+    private static final long MIN_BYTES_FOR_A_LOOP = 1L << 30;
+
     public LoopCounts {
         if (all < 1 || all > MAX) throw new IllegalArgumentException("a node has from 1 to " + MAX + " loops");
         check(forShards >= 1 && forShards <= all, "some of a node's loops take shards");
     }
 
-    /** The main loop has the connections, and every frame waits for its turns. So with others beside it, it takes no shards. */
+    /** Every frame waits for the main loop's turns, and its own work grows with the others'. So with enough of those it takes no shards. */
     public static LoopCounts of(int all) {
-        return new LoopCounts(all, Math.max(1, all - 1));
+        return new LoopCounts(all, all < MIN_WITH_MAIN_APART ? all : all - 1);
+    }
+
+    /**
+     * A node of more than three cores leaves a quarter of them to the disk's threads, the JVM's and the kernel's (journal/node-loops.md).
+     *
+     * @param objectBytes about how much its objects may take
+     * @param mostShards how many shards it may lead for its loops' sake
+     */
+    public static LoopCounts byDefault(int cores, long objectBytes, int mostShards) {
+        int all = Math.min(cores - cores / 4, MAX_BY_DEFAULT);
+        while (all > 1 && of(all).forShards > Math.min(mostShards, objectBytes / MIN_BYTES_FOR_A_LOOP)) all--;
+        return of(all);
     }
 }

@@ -66,7 +66,7 @@ class RecoveryLimitTest implements Link {
 
     private static NodeReport report(NodeEntry node, List<MemberReport> members) {
         return new NodeReport(
-                node, 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "", members, List.of(), NodeReport.Delays.NONE);
+                node, 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "", members, List.of(), NodeReport.Delays.NONE, 1);
     }
 
     @Test
@@ -113,7 +113,8 @@ class RecoveryLimitTest implements Link {
                         "can't write",
                         held,
                         List.of(),
-                        NodeReport.Delays.NONE),
+                        NodeReport.Delays.NONE,
+                        1),
                 report(nodes.get(1), List.of()),
                 report(nodes.get(2), List.of()));
         NodeLiveness liveness = NodeLiveness.of(map, reports, DirectorySettings.DEFAULT);

@@ -46,9 +46,17 @@ class LoopsTest {
     }
 
     @Test
-    void eachShardIsInOneLog() {
-        assertEquals(List.of(List.of(0), List.of(2), List.of(1, 3)), groupsByLog("n1"));
-        assertEquals(3, cluster.status().nodes().size());
+    void eachShardIsInOneLogAndEachLoopLeadsOne() {
+        assertEquals(List.of(List.of(0), List.of(2, 4, 6), List.of(1, 3, 5)), groupsByLog("n1"));
+        cluster.run(10_000 * MS);
+        for (ServerNode node : cluster.nodes()) {
+            assertEquals(
+                    List.of(1, 2),
+                    node.members().stream()
+                            .filter(member -> member.group() != 0 && member.role() == MemberStatus.Role.LEADER)
+                            .map(member -> node.loopOf(member.group()))
+                            .toList());
+        }
     }
 
     @Test
@@ -60,8 +68,10 @@ class LoopsTest {
             cluster.loops = LoopCounts.of(loops);
             startAll();
             assertTrue(member("n1", 1).appliedIndex() > applied);
-            assertEquals(List.of(1, 3), groupsByLog("n1").get(2));
+            assertTrue(groupsByLog("n1").get(2).containsAll(List.of(1, 3, 5)));
         }
+        cluster.await(
+                "a shard for each new loop", () -> groupsByLog("n1").stream().noneMatch(List::isEmpty));
     }
 
     @Test
@@ -77,7 +87,7 @@ class LoopsTest {
 
         TestCluster.Answer answer = cluster.ask("n2", Link.Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
         assertEquals(
-                List.of(2),
+                List.of(2, 4, 6),
                 RemovalPlan.read(Reader.of(answer.bytes())).steps().stream()
                         .filter(step -> step.action() == RemovalPlan.Action.SALVAGE)
                         .map(RemovalPlan.Step::group)
@@ -100,7 +110,7 @@ class LoopsTest {
         cluster.run(0);
         assertTrue(member("n2", 1).lastIndex() >= applied);
         cluster.awaitSettled(3);
-        assertEquals(List.of(List.of(0, 1, 3), List.of(2), List.of()), groupsByLog("n2"));
+        assertEquals(List.of(List.of(0, 1, 3, 5), List.of(2, 4, 6), List.of()), groupsByLog("n2"));
     }
 
     @Test

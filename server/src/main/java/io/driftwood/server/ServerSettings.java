@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.node.LoopCounts;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
@@ -23,5 +24,10 @@ public record ServerSettings(Address listen, Path data, Credentials credentials,
             if (Address.parse(seed).port() == 0)
                 throw new IllegalArgumentException("the seed " + seed + " has no port");
         }
+    }
+
+    /** How many loops a node would take by default, with so many cores to itself. */
+    public static int loopsFor(int cores, long memoryLimitBytes, int mostShards) {
+        return LoopCounts.byDefault(cores, memoryLimitBytes, mostShards).all();
     }
 }

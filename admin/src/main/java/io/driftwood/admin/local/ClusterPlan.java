@@ -2,6 +2,7 @@ package io.driftwood.admin.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.ServerSettings;
 import io.driftwood.server.jvm.MaxHeapSize;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -28,7 +30,6 @@ public final class ClusterPlan {
     public static final int DEFAULT_PORT = 7400;
     private static final int SPARE_NODES = 3;
     private static final int MAX_DELAY_MS = 1000;
-    private static final Pattern SHARDS_PER_NODE = Pattern.compile("--shards-per-node[= ](\\d{1,2})");
 
     final Path directory;
     final int nodes;
@@ -115,10 +116,22 @@ public final class ClusterPlan {
     }
 
     /** What the launcher would work out for such a node. */
-    String maxHeapOption() {
-        Matcher shards = SHARDS_PER_NODE.matcher(String.join(" ", nodeOptions));
-        return MaxHeapSize.option(
-                MaxHeapSize.bytes(memoryBytes, shards.find() ? Integer.parseInt(shards.group(1)) : 1));
+    String maxHeapOption(int node) {
+        return MaxHeapSize.option(memoryBytes, given("--shards-per-node").orElse(1), loops(node));
+    }
+
+    /** A node that shares its cores with the others, and with programs, gains nothing by a second loop. */
+    int loops(int node) {
+        int own = coresAreExclusive ? cores.apply(node).split(",", -1).length : 1;
+        return given("--loops")
+                .orElse(ServerSettings.loopsFor(
+                        own, memoryBytes, given("--shards-per-node").orElse(own)));
+    }
+
+    /** The number that the nodes' options give for one, if any. */
+    OptionalInt given(String option) {
+        Matcher found = Pattern.compile(option + "[= ](\\d{1,2})").matcher(String.join(" ", nodeOptions));
+        return found.find() ? OptionalInt.of(Integer.parseInt(found.group(1))) : OptionalInt.empty();
     }
 
     public ClusterPlan jvmOptions(String... options) {

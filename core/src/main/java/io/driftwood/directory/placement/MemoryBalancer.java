@@ -84,7 +84,7 @@ final class MemoryBalancer {
 
     /** If fewer than three nodes have memory to spare, the shard gains nothing until a move has made room on the others. */
     private boolean addShard(List<NodeModel> idlestFirst, List<NodeModel> idle) {
-        int maxShards = MAX_SHARDS_FACTOR * settings.shardsPerNode() * model.usable.size();
+        int maxShards = MAX_SHARDS_FACTOR * model.shardsPerNode(settings) * model.usable.size();
         if (idle.isEmpty() || model.shards.size() >= maxShards || !model.hasShardIds()) return false;
         GroupModel shard = model.newShard(idle.getFirst());
         while (shard.members.size() < REPLICATION_FACTOR) {

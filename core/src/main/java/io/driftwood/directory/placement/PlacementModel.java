@@ -3,6 +3,7 @@ package io.driftwood.directory.placement;
 import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
 import static io.driftwood.wire.Invariants.check;
 
+import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.wire.ClusterMap;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's working copy. */
 final class PlacementModel {
+    private static final int MAX_SHARDS_FOR_LOOPS = 64;
+
     /** The most groups that are copied to one node at once. */
     private static final int MAX_INCOMING = 2;
 
@@ -33,6 +36,7 @@ final class PlacementModel {
         final NodeEntry entry;
         final Liveness liveness;
         final long incarnation;
+        final int loopsForShards;
         final FailureDomain zone;
         final FailureDomain rack;
         final FailureDomain host;
@@ -51,6 +55,7 @@ final class PlacementModel {
             host = domains.apply(Site.Level.HOST);
             liveness = seen.stateOf(entry.id());
             incarnation = seen.incarnation(entry.id());
+            loopsForShards = seen.loopsForShards(entry.id());
         }
 
         int id() {
@@ -407,6 +412,16 @@ final class PlacementModel {
     /** None while lost maps may yet turn up, since nobody knows which ids they gave out. */
     boolean hasShardIds() {
         return highestShard < Refs.MAX_SHARD;
+    }
+
+    /**
+     * How many shards each node should lead: one for each loop of the smallest node, and no fewer than the setting. Each shard has its
+     * own entries, marks and sessions, so a large cluster gets none for its loops' sake (journal/node-loops.md).
+     */
+    int shardsPerNode(DirectorySettings settings) {
+        int loops = MAX_SHARDS_FOR_LOOPS / Math.max(1, nodes.size());
+        for (NodeModel node : nodes) if (!node.isLeaving()) loops = Math.min(loops, node.loopsForShards);
+        return Math.max(settings.shardsPerNode(), loops);
     }
 
     int nextShardId() {

@@ -37,11 +37,13 @@ public final class PlacementPlanner {
 
     private final PlacementModel model;
     private final DirectorySettings settings;
+    private final int shardsPerNode;
     private int steps;
 
     private PlacementPlanner(PlacementModel model, DirectorySettings settings) {
         this.model = model;
         this.settings = settings;
+        shardsPerNode = model.shardsPerNode(settings);
         steps = Math.clamp(MAX_NODE_VISITS / Math.max(1, model.nodes.size()), REPLICATION_FACTOR, MAX_NEW_SHARDS);
     }
 
@@ -298,7 +300,7 @@ public final class PlacementPlanner {
     private boolean placeNewShards() {
         int usable = model.usable.size();
         if (usable < REPLICATION_FACTOR) return true;
-        int wanted = Math.max(usable * settings.shardsPerNode(), model.shards.size() + outgrown());
+        int wanted = Math.max(usable * shardsPerNode, model.shards.size() + outgrown());
         int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, usable);
         steps -= steps % REPLICATION_FACTOR; // Stop between trios rather than in the middle of one.
         while (model.shards.size() < wanted && model.hasShardIds()) {
@@ -358,7 +360,7 @@ public final class PlacementPlanner {
 
     /** A node puts a new member on a loop by its shard's number. With a loop for each shard that it leads, these are on the same one. */
     private Stream<GroupModel> sharingLoop(NodeModel node, int id) {
-        return node.shards.stream().filter(shard -> (shard.id - id) % settings.shardsPerNode() == 0);
+        return node.shards.stream().filter(shard -> (shard.id - id) % shardsPerNode == 0);
     }
 
     /** Room left in the node's zone. Filling the emptiest zones first leaves the last trio three zones to be in. */

@@ -170,7 +170,8 @@ public final class StatusBuilder {
                                 "",
                                 List.of(),
                                 List.of(),
-                                NodeReport.Delays.NONE));
+                                NodeReport.Delays.NONE,
+                                1));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {

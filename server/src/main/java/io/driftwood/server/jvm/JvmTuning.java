@@ -7,14 +7,14 @@ import org.slf4j.LoggerFactory;
 public final class JvmTuning {
     private JvmTuning() {}
 
-    /** @param loopCore a core for the loop alone, if any */
-    public static void begin(long neededHeapBytes, @Nullable Integer loopCore) {
+    /** @param loopCore a core for the loops alone, if any */
+    public static void begin(long neededHeapBytes, @Nullable Integer loopCore, int loops) {
         if (Runtime.getRuntime().maxMemory() < neededHeapBytes)
             LoggerFactory.getLogger(JvmTuning.class)
                     .warn(
-                            "with this --memory and --shards-per-node, the Java heap could run out. Start the node with `driftwood node`, or give its JVM {}",
+                            "with this --memory, --loops and --shards-per-node, the Java heap could run out. Start the node with `driftwood node`, or give its JVM {}",
                             MaxHeapSize.option(neededHeapBytes));
-        var _ = new ThreadPriorities(loopCore);
+        var _ = new ThreadPriorities(loopCore, loops);
         var _ = new SoftHeapLimit();
         MemoryReturner.start();
         Preloader.start();

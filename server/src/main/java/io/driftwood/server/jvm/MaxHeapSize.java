@@ -1,6 +1,8 @@
 package io.driftwood.server.jvm;
 
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.node.LoopCounts;
+import io.driftwood.node.loops.FrameExchange;
 import io.driftwood.platform.MemoryBudget;
 
 /**
@@ -19,6 +21,8 @@ public final class MaxHeapSize {
     /** The entry cache, the log's index, and HTTP. */
     private static final long NODE_BYTES = 96 * MIB;
 
+    /** For each further loop: its queues of frames, and its own cache and index. */
+    private static final long LOOP_BYTES = FrameExchange.MAX_BYTES + 32 * MIB;
     /** Roots, tickets, sessions, the remote SATB queue, and the buffers for one entry, reply, chunk and copy. */
     private static final long MEMBER_BYTES = 48 * MIB;
 
@@ -30,30 +34,41 @@ public final class MaxHeapSize {
 
     private MaxHeapSize() {}
 
-    public static long bytes(long memoryLimitBytes, int shardsPerNode) {
-        return bytes(memoryLimitBytes, shardsPerNode, MemoryBudget.DEFAULT_BYTES);
+    public static long bytes(long memoryLimitBytes, int shardsPerNode, LoopCounts loops) {
+        return bytes(memoryLimitBytes, shardsPerNode, loops, MemoryBudget.DEFAULT_BYTES);
     }
 
     static long ofBudget(long budgetBytes) {
         return BUDGET_BYTES * budgetBytes / MemoryBudget.DEFAULT_BYTES;
     }
 
-    static long bytes(long memoryLimitBytes, int shardsPerNode, long budgetBytes) {
+    static long bytes(long memoryLimitBytes, int shardsPerNode, LoopCounts loops, long budgetBytes) {
         // A node gets more members as shards outgrow their cap.
-        long members = 3L * shardsPerNode + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
+        long members = 3L * Math.max(shardsPerNode, loops.forShards())
+                + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
         // The least that an object can take is its slot, of 8 bytes.
         long bitmapBytes = Math.min(memoryLimitBytes / 64 * 12, members * MAX_BITMAPS_BYTES);
         // An object of just over 8 KiB has a page to itself.
         long pageTableBytes = memoryLimitBytes / 64;
         // An entry takes 16 bytes, and is earned by 768 of state.
         long indexBytes = Math.min(memoryLimitBytes / 48, members * MAX_INDEX_BYTES);
-        long needed =
-                NODE_BYTES + ofBudget(budgetBytes) + members * MEMBER_BYTES + bitmapBytes + pageTableBytes + indexBytes;
+        long needed = NODE_BYTES
+                + (loops.all() - 1) * LOOP_BYTES
+                + ofBudget(budgetBytes)
+                + members * MEMBER_BYTES
+                + bitmapBytes
+                + pageTableBytes
+                + indexBytes;
         // A node that is too small for the whole budget has nothing to spare for a round figure.
         return Math.max(budgetBytes < MemoryBudget.DEFAULT_BYTES ? 0 : MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
     }
 
-    /** The JVM's option for that. */
+    /** For whoever starts a node without the launcher. */
+    public static String option(long memoryLimitBytes, int shardsPerNode, int loops) {
+        return option(bytes(memoryLimitBytes, shardsPerNode, LoopCounts.of(Math.clamp(loops, 1, LoopCounts.MAX))));
+    }
+
+    /** The JVM's option for so many bytes. */
     public static String option(long bytes) {
         return "-Xmx" + bytes / MIB + "m";
     }

@@ -1,5 +1,6 @@
 package io.driftwood.server.jvm;
 
+import io.driftwood.node.LoopCounts;
 import io.driftwood.platform.MemoryBudget;
 import java.util.function.LongPredicate;
 
@@ -25,31 +26,37 @@ public record MemoryPlan(long processBytes, long objectBytes, long budgetBytes, 
     private static final long MIN_OBJECT_BYTES = 64 * MIB;
 
     /** Gives objects as much as is safe, up to three quarters. */
-    public static MemoryPlan byDefault(long processBytes, int shardsPerNode) {
+    public static MemoryPlan byDefault(long processBytes, int shardsPerNode, LoopCounts loops) {
         long budgetBytes = smallBudget(processBytes);
         long objectBytes = largest(
                 MIN_OBJECT_BYTES,
                 processBytes * 3 / 4,
-                bytes -> of(processBytes, bytes, budgetBytes, shardsPerNode).fits());
-        return of(processBytes, objectBytes, budgetBytes, shardsPerNode);
+                bytes -> of(processBytes, bytes, budgetBytes, shardsPerNode, loops)
+                        .fits());
+        return of(processBytes, objectBytes, budgetBytes, shardsPerNode, loops);
     }
 
     /** For an operator who has said what objects may take. The budget gets what is left, within its bounds. */
-    public static MemoryPlan forObjects(long objectBytes, long processBytes, int shardsPerNode) {
+    public static MemoryPlan forObjects(long objectBytes, long processBytes, int shardsPerNode, LoopCounts loops) {
         long budgetBytes = largest(
                 smallBudget(processBytes),
                 MemoryBudget.DEFAULT_BYTES,
-                bytes -> of(processBytes, objectBytes, bytes, shardsPerNode).fits());
-        return of(processBytes, objectBytes, budgetBytes, shardsPerNode);
+                bytes -> of(processBytes, objectBytes, bytes, shardsPerNode, loops)
+                        .fits());
+        return of(processBytes, objectBytes, budgetBytes, shardsPerNode, loops);
     }
 
     private static long smallBudget(long processBytes) {
         return Math.min(processBytes / 8, MemoryBudget.DEFAULT_BYTES);
     }
 
-    private static MemoryPlan of(long processBytes, long objectBytes, long budgetBytes, int shardsPerNode) {
+    private static MemoryPlan of(
+            long processBytes, long objectBytes, long budgetBytes, int shardsPerNode, LoopCounts loops) {
         return new MemoryPlan(
-                processBytes, objectBytes, budgetBytes, MaxHeapSize.bytes(objectBytes, shardsPerNode, budgetBytes));
+                processBytes,
+                objectBytes,
+                budgetBytes,
+                MaxHeapSize.bytes(objectBytes, shardsPerNode, loops, budgetBytes));
     }
 
     /** The most that fits, in whole mebibytes; or the least, if nothing does. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ThreadPriorities {
     private static final String LOOP = "driftwood-node";
+    private static final String OTHER_LOOP = "driftwood-loop";
     private static final String KEEPER = "right-of-way";
     private static final long LOOK_EVERY_NS = 500_000_000;
     private static final long USUAL_SLICE_NS = 1_000_000;
@@ -32,7 +33,7 @@ final class ThreadPriorities {
             MIN_SLICE_NS,
             LOOP,
             400_000L,
-            "driftwood-loop",
+            OTHER_LOOP,
             400_000L,
             "driftwood-aside",
             700_000L);
@@ -46,14 +47,19 @@ final class ThreadPriorities {
     private static final Map<String, Integer> NICENESS =
             Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C1 Compiler", 10, "C2 Compiler", 10);
 
+    /** With no core free of loops, the JIT would get a tenth of one under load, and a restarted node would stay slow for a minute. */
+    private static final int MAX_NICENESS_AMONG_LOOPS = 3;
+
+    private final int loops;
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
 
     /**
-     * @param loopCore a core for the loop alone
+     * @param loopCore a core for the main loop, which only other loops may share
      * @throws IllegalArgumentException unless this process may use that core and at least one more
      */
-    ThreadPriorities(@Nullable Integer loopCore) {
+    ThreadPriorities(@Nullable Integer loopCore, int loops) {
+        this.loops = loops;
         if (!LinuxThreads.areVisible()) {
             if (loopCore != null)
                 throw new IllegalArgumentException("only on Linux can the loop have a core to itself");
@@ -87,9 +93,16 @@ final class ThreadPriorities {
         String name = threads.name(thread);
         boolean isBrief = BRIEF.contains(name);
         int niceness = own.isEmpty() ? 0 : niceness(name);
+        if (loopsFillTheCores()) niceness = Math.min(niceness, MAX_NICENESS_AMONG_LOOPS);
         threads.schedule(thread, isBrief ? MIN_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
         if (own.isEmpty()) return;
-        threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
+        BitSet cores = (BitSet) (isBrief || name.equals(LOOP) ? own : others).clone();
+        if (name.equals(OTHER_LOOP) && loopsFillTheCores()) cores.or(own);
+        threads.confine(thread, cores);
+    }
+
+    private boolean loopsFillTheCores() {
+        return loops > others.cardinality();
     }
 
     private static int niceness(String name) {

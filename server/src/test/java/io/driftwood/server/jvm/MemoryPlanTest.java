@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.node.LoopCounts;
 import io.driftwood.platform.MemoryBudget;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class MemoryPlanTest {
     void byDefaultAllThePartsFitAtOnceFromOneGibibyteUp() {
         long before = 0;
         for (long process = 1_000_000_000; process < 4096 * GIB; process += process / 10) {
-            MemoryPlan plan = MemoryPlan.byDefault(process, 1);
+            MemoryPlan plan = MemoryPlan.byDefault(process, 1, LoopCounts.ONE);
             assertTrue(plan.worstBytes() <= process, plan.toString());
             assertTrue(plan.objectBytes() > Math.max(before, process / 5), plan.toString());
             assertFalse(plan.isOvercommitted());
@@ -24,7 +25,7 @@ class MemoryPlanTest {
 
     @Test
     void aLargeMachineGivesObjectsThreeQuartersAndPeersTheWholeBudget() {
-        MemoryPlan plan = MemoryPlan.byDefault(64 * GIB, 1);
+        MemoryPlan plan = MemoryPlan.byDefault(64 * GIB, 1, LoopCounts.ONE);
         assertEquals(48 * GIB, plan.objectBytes());
         assertEquals(MemoryBudget.DEFAULT_BYTES, plan.budgetBytes());
     }
@@ -33,9 +34,9 @@ class MemoryPlanTest {
     void anOperatorsFigureIsKeptAndTheBudgetShrinksOnlyIfItMust() {
         assertEquals(
                 new MemoryPlan(4 * GIB, GIB, MemoryBudget.DEFAULT_BYTES, 1000 << 20),
-                MemoryPlan.forObjects(GIB, 4 * GIB, 1));
-        MemoryPlan tight = MemoryPlan.forObjects(GIB / 4, GIB, 1);
+                MemoryPlan.forObjects(GIB, 4 * GIB, 1, LoopCounts.ONE));
+        MemoryPlan tight = MemoryPlan.forObjects(GIB / 4, GIB, 1, LoopCounts.ONE);
         assertTrue(tight.worstBytes() <= GIB && tight.objectBytes() == GIB / 4, tight.toString());
-        assertTrue(MemoryPlan.forObjects(GIB * 3 / 4, GIB, 1).isOvercommitted());
+        assertTrue(MemoryPlan.forObjects(GIB * 3 / 4, GIB, 1, LoopCounts.ONE).isOvercommitted());
     }
 }

@@ -7,6 +7,7 @@ import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.node.LoopCounts;
 import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.server.jvm.MemoryPlan;
 import java.io.IOException;
@@ -27,7 +28,7 @@ class ContainerMemoryTest extends ClusterCase {
     /** Large objects cost the most beyond what they count for. */
     @Test
     void aFullNodeWithTheDefaultsForOneGibibyteStaysWithinItWhileItsObjectsAreRewritten() throws IOException {
-        MemoryPlan memory = MemoryPlan.byDefault(GIB, 1);
+        MemoryPlan memory = MemoryPlan.byDefault(GIB, 1, LoopCounts.ONE);
         start(plan(3).memory(memory.objectBytes())
                 .nodeOptions("--process-memory=1g")
                 .jvmOptions(MaxHeapSize.option(memory.javaHeapBytes())));
