@@ -44,6 +44,11 @@ final class ClusterIdFilter implements Network {
     }
 
     @Override
+    public void spreadOverLoops(boolean spreads) {
+        network.spreadOverLoops(spreads);
+    }
+
+    @Override
     public Grouping grouping() {
         return network.grouping();
     }

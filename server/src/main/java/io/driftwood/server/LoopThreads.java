@@ -35,6 +35,7 @@ final class LoopThreads {
         });
         return new HostProcess.AddedLoop(
                 loop,
+                loop,
                 disk,
                 actor -> loop.start(() -> {
                     disk.submitFrom(loop);
@@ -42,10 +43,10 @@ final class LoopThreads {
                 }));
     }
 
-    /** The main loop's traffic, with the turns of all. */
+    /** Of all the loops. */
     Traffic traffic() {
         Traffic all = main.traffic();
-        for (Added other : added) all = all.withTurnsOf(other.loop.traffic());
+        for (Added other : added) all = all.plus(other.loop.traffic());
         return all;
     }
 

@@ -6,6 +6,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
+import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
@@ -104,10 +105,13 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return forNode(listen, advertised, credentials, new MemoryBudget());
     }
 
-    /** One more loop for the same node. It has no connections. */
+    /** The node's next loop. It listens on no port, and is handed the connections that are for it. Call it on this loop, before its first turn. */
     public EventLoop sibling(String threadName) {
-        return NettyTraces.without(
-                () -> new EventLoop(threadName, context.hello, context.credentials, new MemoryBudget()));
+        Hello hello = context.hello.ofLoop(sockets.ofOtherLoops.size() + 1);
+        var other = NettyTraces.without(
+                () -> new EventLoop(threadName, hello, context.credentials, context.memory.forAnotherLoop()));
+        sockets.ofOtherLoops.add(other.sockets);
+        return other;
     }
 
     /** @param memory what its connections and their buffers are counted in */
@@ -276,6 +280,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             links.put(address, link);
         }
         return link;
+    }
+
+    @Override
+    public void spreadOverLoops(boolean spreads) {
+        context.spreadsOverLoops = spreads;
     }
 
     @Override
@@ -515,6 +524,16 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         @Override
         public void unresolved(String address, String why) {
             schedule(0, () -> onUnresolved.accept(address, why));
+        }
+
+        @Override
+        public LoopMap loops() {
+            return actor == null ? LoopMap.ONE_LOOP : actor.loops();
+        }
+
+        @Override
+        public boolean opensOtherLoops() {
+            return actor != null && actor.opensOtherLoops();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Reader;
 
 /** What links and connections ask of their {@link EventLoop}. */
@@ -25,4 +26,10 @@ interface LoopCallbacks {
 
     /** The only one that other threads may call. */
     void execute(Runnable task);
+
+    /** See {@link io.driftwood.platform.Actor#loops}. */
+    LoopMap loops();
+
+    /** See {@link io.driftwood.platform.Actor#opensOtherLoops}. */
+    boolean opensOtherLoops();
 }

@@ -13,7 +13,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,10 @@ final class Sockets {
     final Admission admission;
     final ConnectionDeduper deduper;
     final Set<TcpConnection> connections = new HashSet<>();
-    private final IoEventLoop io;
+    /** Of a node's main loop: those of its other loops, in order. */
+    final List<Sockets> ofOtherLoops = new ArrayList<>();
+
+    final IoEventLoop io;
 
     /** The listening socket, while it accepts nothing for want of room. */
     private @Nullable Channel paused;
@@ -85,7 +90,7 @@ final class Sockets {
         connections.add(connection);
         channel.config()
                 .setAllocator(context.allocator)
-                .setRecvByteBufAllocator(context.reads.allocator(connection::source))
+                .setRecvByteBufAllocator(ReadBudget.allocator(connection::reads, connection::source))
                 .setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
