@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,6 +60,12 @@ final class TortureCommand implements Callable<Integer> {
             description = "Use of relay groups: always, never or measured. Default: always for every third seed.")
     @Nullable
     Grouping grouping;
+
+    @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description = "How many loops each node runs. Default: ${DEFAULT-VALUE}.")
+    int loops = 1;
 
     @Option(names = "--keep-going", description = "Goes on after a round with a violation.")
     boolean keepGoing;
@@ -126,7 +133,8 @@ final class TortureCommand implements Callable<Integer> {
                 nodes,
                 programs,
                 intensity,
-                LocalNode.command(),
+                Stream.concat(LocalNode.command().stream(), Stream.of("--loops=" + loops))
+                        .toList(),
                 only,
                 !noMounts,
                 tls,
