@@ -44,11 +44,6 @@ final class ClusterIdFilter implements Network {
     }
 
     @Override
-    public void spreadOverLoops(boolean spreads) {
-        network.spreadOverLoops(spreads);
-    }
-
-    @Override
     public Grouping grouping() {
         return network.grouping();
     }

@@ -3,7 +3,6 @@ package io.driftwood.node;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.platform.Network;
 import io.driftwood.storage.Disk;
 import io.driftwood.wire.ProcessStats;
 import java.util.function.Consumer;
@@ -23,11 +22,10 @@ public interface HostProcess {
     /**
      * One more loop of the node's.
      *
-     * @param network for connections of its own
      * @param disk the node's directory, with completions that come on this loop
      * @param begin has the loop's own thread run the actor. Until then the main loop may use the loop and the disk as its own
      */
-    record AddedLoop(Loop loop, Network network, Disk disk, Consumer<Actor> begin) {}
+    record AddedLoop(Loop loop, Disk disk, Consumer<Actor> begin) {}
 
     ProcessStats stats();
 

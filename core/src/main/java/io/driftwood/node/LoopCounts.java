@@ -2,14 +2,12 @@ package io.driftwood.node;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.wire.LoopMap;
-
 /**
  * @param all how many loops a node runs. It runs more if its disk has more logs
  * @param forShards how many of them, the last ones, take new members of shards
  */
 public record LoopCounts(int all, int forShards) {
-    public static final int MAX = LoopMap.MAX_LOOPS;
+    public static final int MAX = 16;
     public static final LoopCounts ONE = new LoopCounts(1, 1);
 
     private static final int MIN_WITH_MAIN_APART = 5;

@@ -5,18 +5,15 @@ import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
-import io.driftwood.wire.LoopMap;
+import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Which of a node's loops, and so which log, has each group. It does not change while the node runs, so any loop may ask. */
 final class LoopLayout {
     private final LoopCounts counts;
     /** By group: one more than the log that it was found in, or 0. */
     private final int[] found;
-
-    final LoopMap map;
 
     /** @param logs just opened */
     LoopLayout(LoopCounts counts, List<Storage> logs) {
@@ -39,18 +36,6 @@ final class LoopLayout {
                                 > 0) found[group] = number + 1;
             }
         }
-        map = logs.size() == 1 ? LoopMap.ONE_LOOP : toMap();
-    }
-
-    /** A member stays in the log where it is, however many loops the node has now. A new one goes by its group's number. */
-    private LoopMap toMap() {
-        var usual = new LoopMap(counts.all() - counts.forShards(), counts.forShards(), new int[0], new byte[0]);
-        int[] exceptions = IntStream.range(1, found.length)
-                .filter(group -> found[group] != 0 && found[group] - 1 != usual.loopOf(group))
-                .toArray();
-        byte[] theirLoops = new byte[exceptions.length];
-        for (int i = 0; i < exceptions.length; i++) theirLoops[i] = (byte) (found[exceptions[i]] - 1);
-        return new LoopMap(usual.first(), usual.count(), exceptions, theirLoops);
     }
 
     private static LogPosition endOf(int group, Storage storage) {
@@ -60,8 +45,11 @@ final class LoopLayout {
         return end;
     }
 
+    /** A member stays in the log where it is, however many loops the node has now. A new one goes by its group's number. */
     int loopOf(int group) {
-        return map.loopOf(group);
+        if (group == Refs.DIRECTORY) return 0;
+        if (group < found.length && found[group] != 0) return found[group] - 1;
+        return counts.all() - counts.forShards() + group % counts.forShards();
     }
 
     /** What part of the shards that were found a loop has. */

@@ -17,7 +17,6 @@ import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
@@ -77,17 +76,8 @@ final class Loops {
         }
     }
 
-    /**
-     * What the main loop sends by.
-     *
-     * @param asIfFrom gives it a frame as if from the node at an address
-     */
-    record Ways(
-            Network direct,
-            NodeRouter router,
-            Routes routes,
-            IntFunction<@Nullable Link> linkTo,
-            BiConsumer<String, byte[]> asIfFrom) {}
+    /** What the main loop sends by. */
+    record Ways(Network direct, NodeRouter router, Routes routes, IntFunction<@Nullable Link> linkTo) {}
 
     /**
      * Recovers the other logs, which blocks.
@@ -134,18 +124,13 @@ final class Loops {
                     new OtherLoop(
                             place + 1,
                             main.self,
-                            each,
+                            each.loop(),
                             logs.get(place + 1),
                             memory.forAnotherLoop(),
                             ways.direct,
                             ways.router,
-                            ways.asIfFrom,
                             view -> others.get(place).heard(view))));
         }
-    }
-
-    LoopMap map() {
-        return layout.map;
     }
 
     /** Hands each of the others to its own thread. */

@@ -4,7 +4,6 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.founding.FoundingPlan;
-import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -14,8 +13,6 @@ import io.driftwood.routing.NodeRouter;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -63,7 +60,6 @@ final class NodeContext {
             Storage storage,
             int logCount,
             HostProcess host,
-            Actor node,
             FrameHandler relayed) {
         this.settings = settings;
         this.loop = loop;
@@ -74,18 +70,7 @@ final class NodeContext {
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
         routes = new Routes(router);
         loops = new Loops(
-                settings,
-                loop,
-                storage,
-                logCount,
-                host,
-                memory,
-                new Loops.Ways(
-                        network,
-                        router,
-                        routes,
-                        this::linkTo,
-                        (address, frame) -> receiveLate(node, unfiltered.link(address), frame)));
+                settings, loop, storage, logCount, host, memory, new Loops.Ways(network, router, routes, this::linkTo));
         disk = new DiskForecast(loops::disk, storage.budget().sizeBytes(), settings);
         incarnation = loop.random().nextLong(1, 1L << 53);
 
@@ -98,14 +83,6 @@ final class NodeContext {
         }
         bootstrap = new Bootstrap(asSeed(0, false));
         if (saved != null && !saved.identity().isNone()) install(saved.identity());
-    }
-
-    private static void receiveLate(Actor node, Link from, byte[] frame) {
-        try {
-            node.receive(from, Reader.of(frame));
-        } catch (MalformedException e) {
-            from.reject(e);
-        }
     }
 
     /** 0 until it is listed, or the seeds have agreed to form a cluster. */

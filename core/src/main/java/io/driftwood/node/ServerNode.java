@@ -30,7 +30,6 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -79,7 +78,7 @@ public final class ServerNode implements Actor {
                     settings.cluster(),
                     name);
         self = new NodeContext(
-                settings.withCluster(name), loop, network, storage, DiskPart.count(disk), host, this, this::handle);
+                settings.withCluster(name), loop, network, storage, DiskPart.count(disk), host, this::handle);
         membership = new ClusterMembership(self, salvaged, host, observer);
         self.loops.begin();
     }
@@ -279,17 +278,6 @@ public final class ServerNode implements Actor {
         // Replication knows the link as it is, and all else as the router wraps it.
         if (!closed) List.of(known, self.router.answering(known)).forEach(self.loops::disconnected);
         self.router.disconnected(known);
-    }
-
-    @Override
-    public LoopMap loops() {
-        return self.loops.map();
-    }
-
-    /** Until it has found its cluster, the main loop must hear whoever calls: that may be the only node that can give it a newer map. */
-    @Override
-    public boolean opensOtherLoops() {
-        return !isHeld() && membership.heartbeats.isInTouch();
     }
 
     @Override

@@ -35,7 +35,6 @@ final class LoopThreads {
         });
         return new HostProcess.AddedLoop(
                 loop,
-                loop,
                 disk,
                 actor -> loop.start(() -> {
                     disk.submitFrom(loop);
@@ -43,10 +42,10 @@ final class LoopThreads {
                 }));
     }
 
-    /** Of all the loops. */
+    /** The main loop's traffic, with the turns of all. */
     Traffic traffic() {
         Traffic all = main.traffic();
-        for (Added other : added) all = all.plus(other.loop.traffic());
+        for (Added other : added) all = all.withTurnsOf(other.loop.traffic());
         return all;
     }
 

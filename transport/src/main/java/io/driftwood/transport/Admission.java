@@ -111,11 +111,6 @@ final class Admission {
                 + String.format(Locale.ROOT, "the limit of %,d connections to a node has been reached", openCount);
     }
 
-    /** A peer can do without a connection to one of the other loops, so those leave half the room to connections that it can't. */
-    boolean hasRoomToSpare() {
-        return openCount < maxConnections / 2 && !connections.isScarce();
-    }
-
     void opened() {
         openCount++;
         connections.take(connectionBytes);

@@ -1,7 +1,5 @@
 package io.driftwood.transport;
 
-import io.driftwood.platform.Link;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,9 +26,6 @@ import org.slf4j.LoggerFactory;
  *   <li>A node that goes by another name may have taken an address that ours has given up. That connection would never fail, so
  *       it is kept only for as long as the name leads there.
  * </ol>
- *
- * <p>N8. If the node has several loops, the link keeps one more of these for each that it has frames for. Those go by the main loop until
- * that one has connected, and whenever it is down. The actor sees only the first link.
  */
 final class DialedLink extends SocketLink {
     private static final Logger LOG = LoggerFactory.getLogger(DialedLink.class);
@@ -41,16 +36,6 @@ final class DialedLink extends SocketLink {
 
     private final String address;
     private final Consumer<Attempt> dialer;
-
-    /** Which of the node's loops it leads to. */
-    final int loop;
-    /** The link to the node's main loop, which may be this one. */
-    private final DialedLink main;
-
-    // Of a link to a main loop: what its latest welcome said, and the links to the other loops.
-    private long mainProcess;
-    private LoopMap loops = LoopMap.ONE_LOOP;
-    private final List<DialedLink> toOtherLoops = new ArrayList<>();
 
     /** Null if the address is a number, or before the first round. */
     private @Nullable KnownName name;
@@ -70,14 +55,7 @@ final class DialedLink extends SocketLink {
     private boolean hasReachedThatNode;
 
     DialedLink(SocketContext context, String address, Consumer<Attempt> dialer) {
-        this(context, address, dialer, null, 0);
-    }
-
-    private DialedLink(
-            SocketContext context, String address, Consumer<Attempt> dialer, @Nullable DialedLink main, int loop) {
         super(context, Role.NODE);
-        this.main = main == null ? this : main;
-        this.loop = loop;
         this.dialer = dialer;
         this.address = address;
     }
@@ -89,46 +67,23 @@ final class DialedLink extends SocketLink {
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
-        DialedLink way = wayFor(frame, offset, length);
-        if (way != this) return way.send(frame, offset, length);
         return twin == null ? super.send(frame, offset, length) : twin.send(frame, offset, length);
     }
 
     @Override
     public boolean sendLater(Writer frame) {
-        DialedLink way = wayFor(frame.array(), 0, frame.length());
-        if (way != this) return way.sendLater(frame);
         return twin == null ? super.sendLater(frame) : twin.sendLater(frame);
-    }
-
-    private DialedLink wayFor(byte[] frame, int offset, int length) {
-        if (loops == LoopMap.ONE_LOOP || !context.spreadsOverLoops) return this;
-        int wanted = loops.loopFor(context.hello.role(), frame, offset, length);
-        if (wanted == 0) return this;
-        while (toOtherLoops.size() < wanted)
-            toOtherLoops.add(new DialedLink(context, address, dialer, this, toOtherLoops.size() + 1));
-        DialedLink other = toOtherLoops.get(wanted - 1);
-        return other.isConnected() ? other : this;
-    }
-
-    @Override
-    Link asSeenByActor() {
-        return main;
     }
 
     @Override
     public void flush() {
         super.flush();
         if (twin != null) twin.flush();
-        for (int i = 0; i < toOtherLoops.size(); i++) toOtherLoops.get(i).flush();
     }
 
     @Override
     public int queuedBytes() {
-        int bytes = twin == null ? super.queuedBytes() : twin.queuedBytes();
-        for (int i = 0; i < toOtherLoops.size(); i++)
-            bytes += toOtherLoops.get(i).queuedBytes();
-        return bytes;
+        return twin == null ? super.queuedBytes() : twin.queuedBytes();
     }
 
     @Override
@@ -232,7 +187,7 @@ final class DialedLink extends SocketLink {
             round = null;
             String trouble = name == null ? null : name.trouble();
             if (!refusals.isEmpty()) refused(String.join("; ", refusals));
-            else if (trouble != null && loop == 0) context.loop.unresolved(address, trouble);
+            else if (trouble != null) context.loop.unresolved(address, trouble);
             closed();
         }
     }
@@ -260,17 +215,13 @@ final class DialedLink extends SocketLink {
         }
 
         /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
-        boolean isKept(String advertised, long process, LoopMap itsLoops) {
+        boolean isKept(String advertised) {
             if (round != of) return false;
-            // Another process may have its groups on other loops.
-            if (loop != 0 && (main.connection == null || process != main.mainProcess + loop)) return false;
             boolean isThatNode = advertised.equals(address);
             // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
             boolean isInDoubt = name != null && isANodesOwnName && !name.isFresh();
             if (!isThatNode && (isInDoubt || !nameLeadsTo(to.getAddress()))) return false;
             round = null;
-            mainProcess = process;
-            if (loop == 0) loops = itsLoops;
             lastGood = to.getAddress();
             hasReachedThatNode = isThatNode;
             isANodesOwnName |= isThatNode;
@@ -298,8 +249,6 @@ final class DialedLink extends SocketLink {
     @Override
     void closed() {
         super.closed();
-        loops = LoopMap.ONE_LOOP;
-        for (DialedLink other : toOtherLoops) if (other.connection != null) other.connection.close();
         context.loop.schedule(backoffNs, () -> {
             busy = false;
             if (wanted) needsAttention();
@@ -308,7 +257,6 @@ final class DialedLink extends SocketLink {
     }
 
     private void refused(String reason) {
-        if (loop != 0) return;
         if (!reason.equals(lastRefusal))
             LoopThread.callBack(() -> LOG.warn("cannot connect to {}: {}", address, reason));
         lastRefusal = reason;

@@ -6,7 +6,6 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
@@ -105,13 +104,10 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return forNode(listen, advertised, credentials, new MemoryBudget());
     }
 
-    /** The node's next loop. It listens on no port, and is handed the connections that are for it. Call it on this loop, before its first turn. */
+    /** One more loop for the same node. It has no connections. */
     public EventLoop sibling(String threadName) {
-        Hello hello = context.hello.ofLoop(sockets.ofOtherLoops.size() + 1);
-        var other = NettyTraces.without(
-                () -> new EventLoop(threadName, hello, context.credentials, context.memory.forAnotherLoop()));
-        sockets.ofOtherLoops.add(other.sockets);
-        return other;
+        return NettyTraces.without(
+                () -> new EventLoop(threadName, context.hello, context.credentials, new MemoryBudget()));
     }
 
     /** @param memory what its connections and their buffers are counted in */
@@ -280,11 +276,6 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             links.put(address, link);
         }
         return link;
-    }
-
-    @Override
-    public void spreadOverLoops(boolean spreads) {
-        context.spreadsOverLoops = spreads;
     }
 
     @Override
@@ -524,16 +515,6 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         @Override
         public void unresolved(String address, String why) {
             schedule(0, () -> onUnresolved.accept(address, why));
-        }
-
-        @Override
-        public LoopMap loops() {
-            return actor == null ? LoopMap.ONE_LOOP : actor.loops();
-        }
-
-        @Override
-        public boolean opensOtherLoops() {
-            return actor != null && actor.opensOtherLoops();
         }
 
         @Override

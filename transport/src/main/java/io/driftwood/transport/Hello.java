@@ -1,7 +1,6 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Link.Role;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -12,11 +11,9 @@ import io.driftwood.wire.Writer;
  * version and the refusal keep their form in every version, so that any two versions can tell each other that they differ.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
- * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired. Each of
- * its loops adds its own number
- * @param loop which of the node's loops the connection is for. It is left out if it is the main one
+ * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
  */
-record Hello(Role role, String advertised, String token, long process, int loop) {
+record Hello(Role role, String advertised, String token, long process) {
     static final int VERSION = 9;
     static final int MAX_BYTES = 1024;
 
@@ -25,39 +22,26 @@ record Hello(Role role, String advertised, String token, long process, int loop)
 
     private static final int MAGIC = 0x54465244; // "DRFT"
 
-    Hello(Role role, String advertised, String token, long process) {
-        this(role, advertised, token, process, 0);
-    }
-
     Writer write() {
-        Writer out = new Writer()
+        return new Writer()
                 .i32(MAGIC)
                 .u16(VERSION)
                 .code(role)
                 .string(advertised)
                 .string(token)
                 .i64(process);
-        return loop == 0 ? out : out.u8(loop);
     }
 
     static Hello read(Reader in) {
         int version = version(in);
         if (version != VERSION)
             throw new MalformedException("this node speaks protocol version " + VERSION + ", not " + version);
-        return new Hello(Role.read(in), in.string(), in.string(), in.i64(), in.hasMore() ? in.u8() : 0);
+        return new Hello(Role.read(in), in.string(), in.string(), in.i64());
     }
 
     Writer answer(String refusal) {
         Writer answer = new Writer().i32(MAGIC).u16(VERSION).string(refusal).i64(process);
         return refusal.isEmpty() ? answer.string(advertised) : answer;
-    }
-
-    /** A node with several loops adds where its groups are, if that fits. Otherwise its peers send all to the main loop. */
-    Writer welcome(LoopMap loops) {
-        Writer welcome = answer("");
-        int plainBytes = welcome.length();
-        if (loops != LoopMap.ONE_LOOP) loops.write(welcome);
-        return welcome.length() <= MAX_BYTES ? welcome : welcome.truncate(plainBytes);
     }
 
     static String readRefusal(Reader in) {
@@ -70,13 +54,8 @@ record Hello(Role role, String advertised, String token, long process, int loop)
         return in.u16();
     }
 
-    Hello showing(String token, int toLoop) {
-        return new Hello(role, advertised, token, process, toLoop);
-    }
-
-    /** That of another loop of the same node. */
-    Hello ofLoop(int number) {
-        return new Hello(role, advertised, token, process + number);
+    Hello showing(String token) {
+        return new Hello(role, advertised, token, process);
     }
 
     @Override

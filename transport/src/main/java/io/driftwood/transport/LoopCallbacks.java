@@ -1,7 +1,6 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Reader;
 
 /** What links and connections ask of their {@link EventLoop}. */
@@ -26,10 +25,4 @@ interface LoopCallbacks {
 
     /** The only one that other threads may call. */
     void execute(Runnable task);
-
-    /** See {@link io.driftwood.platform.Actor#loops}. */
-    LoopMap loops();
-
-    /** See {@link io.driftwood.platform.Actor#opensOtherLoops}. */
-    boolean opensOtherLoops();
 }

@@ -98,27 +98,26 @@ final class ReadBudget {
         return shared.clear().retain();
     }
 
-    /** @param budget asked at each read, since a connection may pass to another loop */
-    static RecvByteBufAllocator allocator(Supplier<ReadBudget> budget, Supplier<Source> source) {
+    RecvByteBufAllocator allocator(Supplier<Source> source) {
         return new DefaultMaxMessagesRecvByteBufAllocator(1) {
             @Override
             public ExtendedHandle newHandle() {
                 return new MaxMessageHandle() {
                     @Override
                     public int guess() {
-                        return budget.get().nextReadBytes(source.get());
+                        return nextReadBytes(source.get());
                     }
 
                     @Override
                     public ByteBuf allocate(ByteBufAllocator allocator) {
                         int bytes = guess();
-                        return bytes == READ_BYTES ? budget.get().lend(allocator) : allocator.ioBuffer(bytes);
+                        return bytes == READ_BYTES ? lend(allocator) : allocator.ioBuffer(bytes);
                     }
 
                     @Override
                     public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
                         return lastBytesRead() == READ_BYTES
-                                && budget.get().nodesBytes < budget.get().lastClientsBytes
+                                && nodesBytes < lastClientsBytes
                                 && source.get() == Source.NODE;
                     }
                 };

@@ -44,9 +44,6 @@ final class SocketContext {
     /** Where the nodes that are connected to us have dialled from, by the addresses that they advertise. */
     final Map<String, InetSocketAddress> callers = new HashMap<>();
 
-    /** See {@link io.driftwood.platform.Network#spreadOverLoops}. */
-    boolean spreadsOverLoops;
-
     /** When this turn's writing began. */
     long writingNs;
 

@@ -85,16 +85,9 @@ abstract class SocketLink implements Link {
     }
 
     void closed() {
-        // Nothing is sent for another loop until its connection is open, so a failure to open that loses nothing.
-        boolean isNews = connection != null || asSeenByActor() == this;
         connection = null;
         sendBuffer.clear();
-        if (isNews) context.loop.disconnected(asSeenByActor());
-    }
-
-    /** The link that its frames are said to come from. */
-    Link asSeenByActor() {
-        return this;
+        context.loop.disconnected(this);
     }
 
     /** Whether it can never connect again. */

@@ -13,9 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +29,7 @@ final class Sockets {
     final Admission admission;
     final ConnectionDeduper deduper;
     final Set<TcpConnection> connections = new HashSet<>();
-    /** Of a node's main loop: those of its other loops, in order. */
-    final List<Sockets> ofOtherLoops = new ArrayList<>();
-
-    final IoEventLoop io;
+    private final IoEventLoop io;
 
     /** The listening socket, while it accepts nothing for want of room. */
     private @Nullable Channel paused;
@@ -90,7 +85,7 @@ final class Sockets {
         connections.add(connection);
         channel.config()
                 .setAllocator(context.allocator)
-                .setRecvByteBufAllocator(ReadBudget.allocator(connection::reads, connection::source))
+                .setRecvByteBufAllocator(context.reads.allocator(connection::source))
                 .setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -4,7 +4,6 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.transport.ReadBudget.Source;
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -44,15 +43,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private static final byte[] EMPTY = {};
 
-    // Those of the loop that it belongs to.
-    private SocketContext context;
-    private Sockets sockets;
-    /** Of the loop that accepted or dialled it, whose admission counts it from its hello to its end. */
-    private final Sockets opener;
-
-    private boolean isAdmitted;
-    private boolean isMoving;
-
+    private final SocketContext context;
+    private final Sockets sockets;
     private final Channel channel;
     private final DialedLink.@Nullable Attempt dialer;
     private final FrameDecoder decoder = new FrameDecoder(this);
@@ -75,7 +67,6 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     TcpConnection(Sockets sockets, Channel channel, DialedLink.@Nullable Attempt dialer) {
         this.sockets = sockets;
-        opener = sockets;
         this.context = sockets.context;
         this.channel = channel;
         this.dialer = dialer;
@@ -93,10 +84,6 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         else sockets.admission.received(stranger);
     }
 
-    ReadBudget reads() {
-        return context.reads;
-    }
-
     Source source() {
         if (link == null) return Source.STRANGER;
         if (link.role() == Link.Role.NODE) return Source.NODE;
@@ -107,9 +94,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     @Override
     public void channelActive(ChannelHandlerContext handler) {
         if (dialer != null)
-            greet(context.hello
-                    .showing(context.credentials.token(), dialer.link().loop)
-                    .write());
+            greet(context.hello.showing(context.credentials.token()).write());
     }
 
     @Override
@@ -153,11 +138,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void frame(byte[] bytes, int offset, int length) {
-        if (closed || isMoving || length == 0) return;
+        if (closed || length == 0) return;
         Reader frame = context.reader.wrap(bytes, offset, length);
         if (link != null) {
             sawFrame = true;
-            if (link.role() == Link.Role.NODE) context.loop.receive(link.asSeenByActor(), frame);
+            if (link.role() == Link.Role.NODE) context.loop.receive(link, frame);
             else fromClient(link, frame);
         } else if (dialer != null) {
             answered(dialer, frame);
@@ -192,8 +177,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
         long process = answer.i64();
         String advertised = answer.string();
-        LoopMap loops = answer.hasMore() ? LoopMap.read(answer) : LoopMap.ONE_LOOP;
-        if (attempt.isKept(advertised, process, loops)) open(attempt.link(), process);
+        if (attempt.isKept(advertised)) open(attempt.link(), process);
         else close();
     }
 
@@ -205,51 +189,12 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             refuse(refusal);
             return;
         }
-        if (hello.role() == Link.Role.NODE
-                && hello.loop() == 0
-                && channel.remoteAddress() instanceof InetSocketAddress from) {
+        if (hello.role() == Link.Role.NODE && channel.remoteAddress() instanceof InetSocketAddress from) {
             callerName = hello.advertised();
             callerAddress = from;
             context.callers.put(callerName, from);
         }
-        if (hello.loop() == 0) welcome(hello, tls);
-        else handOver(hello, tls);
-    }
-
-    /** N8. The peer sends nothing more until it is welcomed, which the other loop does once the socket is its own. */
-    private void handOver(Hello hello, @Nullable SslHandler tls) {
-        if (hello.loop() > sockets.ofOtherLoops.size()
-                || !context.loop.opensOtherLoops()
-                || !sockets.admission.hasRoomToSpare()) {
-            greet(context.hello.answer(Hello.BUSY + "use the main loop"));
-            close();
-            return;
-        }
-        Sockets target = sockets.ofOtherLoops.get(hello.loop() - 1);
-        admit();
-        isMoving = true;
-        // Through a timer, so that Netty has finished with the channel on this thread.
-        channel.deregister()
-                .addListener(left -> context.loop.schedule(0, () -> {
-                    if (closed) return;
-                    sockets.connections.remove(this);
-                    target.context.loop.execute(() -> arrive(target, hello, tls));
-                }));
-    }
-
-    private void arrive(Sockets target, Hello hello, @Nullable SslHandler tls) {
-        sockets = target;
-        context = target.context;
-        isMoving = false;
-        sockets.connections.add(this);
-        target.io.register(channel).addListener(registered -> {
-            if (registered.isSuccess()) welcome(hello, tls);
-            else close();
-        });
-    }
-
-    private void welcome(Hello hello, @Nullable SslHandler tls) {
-        greet(context.hello.welcome(context.loop.loops()));
+        greet(context.hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
         String token = tls == null ? "" : Credentials.digest(hello.token());
         open(
@@ -266,17 +211,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
     }
 
-    private void admit() {
-        if (isAdmitted) return;
-        isAdmitted = true;
+    private void open(SocketLink opened, long process) {
+        if (closed) return;
         if (handshake != null) channel.pipeline().remove(handshake);
         endHandshake();
         sockets.admission.opened();
-    }
-
-    private void open(SocketLink opened, long process) {
-        if (closed) return;
-        admit();
         Account input = context.memory.open(opened.role() == Link.Role.NODE ? Use.NODE_INPUT : Use.CLIENT_INPUT);
         decoder.chargeTo(new BufferCharge(input, opened.role()));
         link = opened;
@@ -399,8 +338,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         sockets.connections.remove(this);
         endHandshake();
         decoder.close();
-        if (sockets != opener) opener.context.loop.execute(opener.admission::closed);
-        else if (isAdmitted) sockets.admission.closed();
+        if (link != null) sockets.admission.closed();
         channel.close();
         context.callers.remove(callerName, callerAddress);
         SocketLink ended = link;

@@ -21,16 +21,16 @@ public record Traffic(
         long recentTurnNs,
         long slowTurns) {
 
-    /** Counts in another loop of the same node. */
-    public Traffic plus(Traffic other) {
+    /** Counts in another loop of the same node, which has no connections. */
+    public Traffic withTurnsOf(Traffic other) {
         return new Traffic(
-                packetsSent + other.packetsSent,
-                packetsReceived + other.packetsReceived,
-                bytesSent + other.bytesSent,
-                bytesReceived + other.bytesReceived,
-                framesDropped + other.framesDropped,
-                peersRefused + other.peersRefused,
-                connections + other.connections,
+                packetsSent,
+                packetsReceived,
+                bytesSent,
+                bytesReceived,
+                framesDropped,
+                peersRefused,
+                connections,
                 turns + other.turns,
                 Math.max(longestTurnNs, other.longestTurnNs),
                 Math.max(recentTurnNs, other.recentTurnNs),

@@ -1,6 +1,5 @@
 package io.driftwood.platform;
 
-import io.driftwood.wire.LoopMap;
 import io.driftwood.wire.Reader;
 
 /**
@@ -20,14 +19,4 @@ public interface Actor {
 
     /** Sends what the turn has batched and does a slice of background work. True asks for another turn at once. */
     boolean endTurn();
-
-    /** Of a node's main loop: where the node has each group, which it tells those who connect. */
-    default LoopMap loops() {
-        return LoopMap.ONE_LOOP;
-    }
-
-    /** Of a node's main loop: whether peers may now have connections with its other loops. */
-    default boolean opensOtherLoops() {
-        return false;
-    }
 }

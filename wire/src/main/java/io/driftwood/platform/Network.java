@@ -8,9 +8,6 @@ public interface Network {
     /** A link to this address may be needed some day. What it will need, such as what a name stands for, can be learnt now. */
     default void expect(String address) {}
 
-    /** N8. Whether each link may have a connection with each of its node's loops. It has only one until this says so. */
-    default void spreadOverLoops(boolean spreads) {}
-
     default Grouping grouping() {
         return Grouping.MEASURED;
     }

@@ -17,13 +17,11 @@ import java.util.function.Consumer;
  * frames that it {@link #takes}, tells it of broken links, and calls {@link #flush} at the end of each turn.
  */
 public abstract class Router implements Network {
-    private static final int MAX_NODES_TO_SPREAD = 32;
     private static final long PERIOD_NS = 250_000_000;
     private static final long TICK_NS = 50_000_000;
     private static final long RELAYED_TICK_NS = 5_000_000;
 
     final Loop loop;
-    private final Network network;
     final Neighbors neighbors;
     final Envelopes envelopes = new Envelopes();
     final RouteTable routes;
@@ -33,7 +31,6 @@ public abstract class Router implements Network {
 
     Router(Loop loop, Network network, Consumer<Link> rerouted) {
         this.loop = loop;
-        this.network = network;
         neighbors = new Neighbors(loop);
         routes = new RouteTable(loop, network, neighbors, envelopes, rerouted);
         reviewedNs = loop.nanoTime();
@@ -54,15 +51,6 @@ public abstract class Router implements Network {
 
     public final void update(ClusterMap map) {
         routes.update(map.nodes());
-        network.spreadOverLoops(spreadsOverLoops(map));
-    }
-
-    /**
-     * N8. A frame that goes straight to its shard's loop does not wait for a turn of the node's main loop, and shares no packet with the
-     * other loops' frames. The first matters more in a small cluster, and the second in a large one (journal/node-loops.md).
-     */
-    public static boolean spreadsOverLoops(ClusterMap map) {
-        return map.nodes().size() <= MAX_NODES_TO_SPREAD;
     }
 
     /** Gives a turn to as many links as the budget allows. The rest have theirs in a later turn of the loop. */

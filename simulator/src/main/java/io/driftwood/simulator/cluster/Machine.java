@@ -122,7 +122,7 @@ public final class Machine {
     private HostProcess.AddedLoop addLoop(SimulatedProcess main) {
         SimulatedProcess other = main.addLoop();
         return new HostProcess.AddedLoop(
-                other, other, disk.mountAlso(other), actor -> other.begin(actor, () -> afterTurn.run()));
+                other, disk.mountAlso(other), actor -> other.begin(actor, () -> afterTurn.run()));
     }
 
     private void restart(SimulatedProcess asking, HostProcess.Restart how) {

@@ -7,8 +7,6 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ final class SimulatedLink implements Link {
 
     private final boolean outgoing;
     private final List<byte[]> queue = new ArrayList<>();
-    private final Map<Integer, SimulatedLink> endsOnOtherLoops = new TreeMap<>();
     private @Nullable SimulatedLink otherEnd;
     private int queuedBytes;
     private boolean isDue;
@@ -124,7 +121,6 @@ final class SimulatedLink implements Link {
         if (back == null || back.owner != listener || !back.connected) {
             back = new SimulatedLink(listener, owner.host, this);
             otherEnd = back;
-            closeEndsOnOtherLoops();
             listener.callers.add(this);
             owner.host.traffic().connections++;
             peer.traffic().connections++;
@@ -140,7 +136,6 @@ final class SimulatedLink implements Link {
         if (back == null || !connected) return;
         connected = false;
         back.connected = false;
-        closeEndsOnOtherLoops();
         back.owner.callers.remove(this);
         peer.net.world.after(peer.net.roundTripNs(), () -> {
             tellOwner();
@@ -154,7 +149,7 @@ final class SimulatedLink implements Link {
 
     /** Hands a frame that was sent on this link to the far end, if anyone is there. */
     void deliver(byte[] frame) {
-        SimulatedLink end = farEnd(frame);
+        SimulatedLink end = farEnd();
         if (end != null) end.owner.run(() -> end.receive(frame));
     }
 
@@ -182,22 +177,6 @@ final class SimulatedLink implements Link {
     @Override
     public void reject(MalformedException why) {
         owner.malformed(why);
-    }
-
-    /** N8. A frame goes straight to its shard's loop, or now and then by the main one, as while that loop's connection is being made. */
-    private @Nullable SimulatedLink farEnd(byte[] frame) {
-        SimulatedLink end = farEnd();
-        if (end == null || !outgoing || !owner.spreadsOverLoops) return end;
-        int loop = end.owner.actor().loops().loopFor(owner.host.role, frame, 0, frame.length);
-        if (loop == 0) return end;
-        if (!endsOnOtherLoops.containsKey(loop) && end.owner.actor().opensOtherLoops() && peer.net.random.chance(20))
-            endsOnOtherLoops.put(loop, new SimulatedLink(end.owner.loops().get(loop), owner.host, this));
-        return endsOnOtherLoops.getOrDefault(loop, end);
-    }
-
-    private void closeEndsOnOtherLoops() {
-        for (SimulatedLink end : endsOnOtherLoops.values()) end.connected = false;
-        endsOnOtherLoops.clear();
     }
 
     private @Nullable SimulatedLink farEnd() {

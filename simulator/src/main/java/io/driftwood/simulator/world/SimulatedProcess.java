@@ -28,8 +28,6 @@ public final class SimulatedProcess implements Loop, Network {
     /** The links that others have connected to this process, to be told when it dies. */
     final List<SimulatedLink> callers = new ArrayList<>();
 
-    boolean spreadsOverLoops;
-
     private final World world;
     private final SeededRandom random;
     private final SeededRandom luck;
@@ -135,12 +133,6 @@ public final class SimulatedProcess implements Loop, Network {
     @Override
     public Link link(String address) {
         return links.computeIfAbsent(address, to -> SimulatedLink.outgoing(this, host.net.host(to)));
-    }
-
-    /** A third of the loops never do, as in a cluster that is too large to simulate under faults. */
-    @Override
-    public void spreadOverLoops(boolean spreads) {
-        spreadsOverLoops = spreads && clockOriginNs % 3 != 0;
     }
 
     @Override
