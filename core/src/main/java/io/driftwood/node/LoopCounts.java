@@ -26,14 +26,15 @@ public record LoopCounts(int all, int forShards) {
     }
 
     /**
-     * A node of more than three cores leaves a quarter of them to the disk's threads, the JVM's and the kernel's (journal/node-loops.md).
+     * A loop with shards gets two cores, since with its second thread and its disk's it uses one and a half (journal/node-loops.md).
      *
      * @param objectBytes about how much its objects may take
      * @param mostShards how many shards it may lead for its loops' sake
      */
     public static LoopCounts byDefault(int cores, long objectBytes, int mostShards) {
-        int all = Math.min(cores - cores / 4, MAX_BY_DEFAULT);
-        while (all > 1 && of(all).forShards > Math.min(mostShards, objectBytes / MIN_BYTES_FOR_A_LOOP)) all--;
+        long most = Math.min(Math.min(cores / 2, mostShards), objectBytes / MIN_BYTES_FOR_A_LOOP);
+        int all = MAX_BY_DEFAULT;
+        while (all > 1 && of(all).forShards > most) all--;
         return of(all);
     }
 }

@@ -12,8 +12,13 @@ class LoopCountsTest {
     @Test
     void aLargerMachineGetsMoreLoopsAndFromFiveOnTheMainOneTakesNoShards() {
         assertEquals(
-                List.of(LoopCounts.ONE, new LoopCounts(3, 3), new LoopCounts(6, 5), new LoopCounts(9, 8)),
-                Stream.of(1, 4, 8, 64)
+                List.of(
+                        LoopCounts.ONE,
+                        LoopCounts.ONE,
+                        new LoopCounts(2, 2),
+                        new LoopCounts(5, 4),
+                        new LoopCounts(9, 8)),
+                Stream.of(1, 2, 4, 8, 64)
                         .map(cores -> LoopCounts.byDefault(cores, 64 * GIB, 16))
                         .toList());
     }
