@@ -82,6 +82,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |
 | [A node in a container](containers.md) | By default, objects get what is left when all else is at its limit | With three quarters of 1 GiB, a full node took 1,132 MiB; now 876 at worst |
 | [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
+| [Several loops in a node](node-loops.md) | A loop and a log for every two cores, behind shared connections | Eight cores did 2.5 times as much as two; on two, a second loop lost |
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
 | [The tail at 100 nodes](tail.md) | A busy program confirms its own reads, and routing's constants stay | The tail is the hosts' quota of processor time, and the slowest machines |
 | [Routing](routing.md) | One layer sends each frame direct or through a relay, within one budget of packets | At 100 nodes p50 went from 100 ms to 53; a budget that only followed the delay lost to a fixed one |
@@ -120,6 +121,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
+| [Warming up](warming-up.md) | The JIT inlines less | Its work fell from 12 s of a core to 5 |
+| [What TLS costs a node](tls-cost.md) | BoringSSL, and one buffer for all reads | Garbage fell from 182 to 54 MB/s |
 | [A node's Java garbage](java-garbage.md) | Use objects again on every hot path, and count a commit ourselves | 7.0 MB/s, against 47 |
 | [Stalls](stalls.md) | Trace each slow turn and remove its cause; let the loop go ahead of the JVM's threads | With quicker reads, the rate within 10 ms went from under 40,000 to 135,000 |
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |

@@ -1,6 +1,6 @@
 # One, two or four shards led by each node
 
-**Decision.** Each node leads one shard. Two cost 4 to 10% more CPU, and were no quicker.
+**Decision.** Each node leads one shard. Two cost 4 to 10% more CPU, and were no quicker. (A node with [several loops](node-loops.md) now leads one for each.)
 
 **The problem.** More shards give the directory smaller pieces to place, and spread a dead node's load over more survivors. But
 a node has one loop however many it leads, so they add no parallelism. They split its batches, and each has its own entries,
