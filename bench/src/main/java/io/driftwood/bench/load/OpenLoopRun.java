@@ -36,10 +36,7 @@ final class OpenLoopRun {
      */
     private static final int AT_ONCE_PER_NODE = 12;
 
-    /**
-     * One that is further behind than this, and has gained nothing after as long again, is overloaded. For a second it offers all that
-     * is due, for its client to queue or refuse. One that has only stalled catches up sooner by going on as it was.
-     */
+    /** One that is further behind than this is overloaded. For a second it offers all that is due, for its client to queue or refuse. */
     private static final long OVERLOADED_NS = SECOND_NS / 10;
 
     private static final int MAX_AT_ONCE = 1024;
@@ -87,8 +84,6 @@ final class OpenLoopRun {
     private double nextNs;
 
     private long overloadedUntilNs = startNs;
-    private long reviewedNs = startNs;
-    private double behindAtReviewNs;
 
     /** Readings of a process's counters, or their growth over the measured part of a run. */
     record Effort(long elapsedNs, long cpuNs, long packets) {
@@ -147,7 +142,8 @@ final class OpenLoopRun {
     private void pace() {
         long nowNs = System.nanoTime();
         boolean stopped = isStopping();
-        int most = isOverloaded(nowNs) ? OVERLOADED_AT_ONCE : atOnce;
+        if (nowNs - startNs - nextNs > OVERLOADED_NS) overloadedUntilNs = nowNs + SECOND_NS;
+        int most = nowNs - overloadedUntilNs < 0 ? OVERLOADED_AT_ONCE : atOnce;
         for (int begun = 0; begun < most; nextNs += random.nextExponential() * SECOND_NS / ratePerS()) {
             long dueNs = startNs + (long) nextNs;
             if (stopped && dueNs - stopNs > 0) {
@@ -170,18 +166,6 @@ final class OpenLoopRun {
             begun++;
         }
         paceAfter(0);
-    }
-
-    private boolean isOverloaded(long nowNs) {
-        double behindNs = nowNs - startNs - nextNs;
-        boolean isLosing = nowNs - overloadedUntilNs < 0;
-        if (nowNs - reviewedNs >= OVERLOADED_NS) {
-            isLosing |= behindAtReviewNs > OVERLOADED_NS && behindNs >= behindAtReviewNs;
-            reviewedNs = nowNs;
-            behindAtReviewNs = behindNs;
-        }
-        if (isLosing && behindNs > OVERLOADED_NS) overloadedUntilNs = nowNs + SECOND_NS;
-        return nowNs - overloadedUntilNs < 0;
     }
 
     private double ratePerS() {
