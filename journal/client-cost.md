@@ -21,14 +21,14 @@ From async-profiler on a quiet machine, at 825d7310. Two planners had a core eac
 | sending | 5 |
 | the rest: settling futures, releasing roots and the mailbox | 19 |
 
-No method of the library has 3%. Those that have most are the first to touch an object after a round trip, or the first to write a new buffer. So the cost looks like misses of the cache, spread over some 150 small objects.
+No method of the library has 3%. Those that have most are the first to touch an object after a round trip, or the first to write a new buffer. So the cost looks like misses of the cache, spread over many small objects.
 
 ## Each change
 
 | change | its own gain |
 |---|---|
-| **`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`,** as [on nodes](warming-up.md) | The optimizing compiler took 4.4 and 6.6 s of the planner's core in place of 13.1, and was quiet about 15 s sooner. One run each, on a crowded machine, at 30,000 a second. |
-| Records straight into images, with no boxed `int`, and no map, bit set or lock unless one is needed (8c725b2d) | Drafts, their arrays and their writers were 10% of the bytes allocated, and what replaces them is 2%. Its time was not measured alone. |
+| **`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`,** as [on nodes](warming-up.md) | The optimizing compiler took 4.4 and 6.6 s of the planner's core in place of 13.1, and was quiet about 15 s sooner. One run each, on a crowded machine, at 30,000 a second. The second also had the prefetching below. |
+| Records straight into images, with no boxed `int`, and no map, bit set or lock unless one is needed (8c725b2d) | Drafts, their arrays and their writers were 8% of the bytes allocated, and what replaces them is 2%. Its time was not measured alone. |
 | [A loser's blanks are used again](blank-pools.md) (03a7bec8) | 3, 3 and 4 cycles in 10 s, against 5, 5 and 6. It is the only one of these that changes the garbage in the heap. |
 | [No term check](unchecked-reads.md) (318209c7) | Not shown here: with large frames there are few checks to save. It is meant for clusters where each read has a packet of its own. |
 | Prefetching further ahead of allocation (`AllocatePrefetchDistance=512`, eight lines) | None: the one run was worse. |
@@ -47,8 +47,22 @@ The three commits were timed together, f2865389 against 825d7310, in turn on the
 
 **That experiment was badly chosen.** I took two planners so that each would have its share of 400,000, and did not foresee that the compiler would still have a third of each core. Both sides were overloaded, and the planners' figures mostly show that.
 
+## A pacer that is slower to give up
+
+A planner that is 100 ms behind offers its client all that is due. I had it do so only if it had gained nothing in another 100 ms. That is the commit "Let a planner that has stalled catch up at its usual pace", and the next takes it back.
+One planner on one core of a crowded machine was offered 40,000 replans a second, and was stopped for 200 ms three times.
+
+| p99, ms | as it is | more patient |
+|---|---|---|
+| before shards granted credit | 175; and 5% missed | **half missed, in both runs** |
+| with credit | 239, 256 | 90, 113, 176 |
+
+It looks better with credit. But the two collapses were not explained, and the tests of overload use this pacer, so it was left as it is.
+
+In the run with 90 ms, which had no linger and a warm JIT, the socket's writes took 32% of the planner's time, and its reads and polls 11%. So below saturation a planner's largest cost is its number of packets.
+
 ## Not built
 
-- **One object for a transaction.** An attempt still has about twenty. Their constructors and the futures between them are about a tenth of the bytes allocated. Handles, views and records, which the API hands out, are a quarter.
+- **One object for a transaction.** An attempt still has about twenty. Their constructors and the futures between them are about a tenth of the bytes allocated. Handles, views and records, which the API hands out, are nearly a fifth.
 - **Reading roots from the open transactions' replies,** in place of a root set. `RootSet.add` has 1.5% of a planner's time, and 3% of its bytes.
 - **Writing puts straight into the frame.** Puts must ascend by blank, which is known only at the commit, so each image is copied into the request, and that into the frame. Requests' buffers are 7% of the bytes.
