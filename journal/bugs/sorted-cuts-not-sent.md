@@ -16,4 +16,4 @@ afterwards, nothing waited for it, and below a sixteenth of the queue's bound no
 **Fix.** When cuts that were due are sorted, the remote SATB queue is due up to its new end (`Marker.cutsSorted`). Counting each sort as activity would also be safe,
 but it would make later cuts due too, and steady writes to a wide object could then keep a mark from ending.
 
-**Tests.** `UnsortedCutsTest`, and `SnapshotAtTheBeginningTest`, which cuts wide objects at random in every phase while leaders change. The second has this as a planted bug.
+**Tests.** `UnsortedCutsTest`, and `SnapshotAtTheBeginningTest`, which cuts wide objects at random in every phase while leaders change. Both fail without the fix, and the first has it as a planted bug.

@@ -107,10 +107,12 @@ class SnapshotAtTheBeginningTest {
         switch (random.nextInt(100)) {
             case 0 -> failOver();
             case 1 -> reloadFollower();
-            case 2, 3 -> cut(new Writer());
-            case 4 -> cutInATransaction();
-            case 5, 6, 7, 8, 9, 10, 11, 12 -> answerMarks();
-            default -> slice();
+            case 2 -> cut(new Writer(), anyHolder());
+            case 3 -> cutInATransaction();
+            default -> {
+                slice();
+                if (random.nextInt(3) == 0) answerMarks();
+            }
         }
     }
 
@@ -137,8 +139,11 @@ class SnapshotAtTheBeginningTest {
         }
     }
 
-    private void cut(Writer request) {
-        long holder = holders.get(random.nextInt(HOLDERS));
+    private long anyHolder() {
+        return holders.get(random.nextInt(HOLDERS));
+    }
+
+    private void cut(Writer request, long holder) {
         List<Long> fields =
                 new ArrayList<>(LongStream.of(rig.leader.edges(holder)).boxed().toList());
         Collections.shuffle(fields, random);
@@ -149,7 +154,7 @@ class SnapshotAtTheBeginningTest {
     }
 
     private void cutInATransaction() {
-        cut(CommitRequests.prepare(++lastNumber));
+        cut(CommitRequests.prepare(++lastNumber), anyHolder());
         slice();
         rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(DeliveryKind.COMMIT, lastNumber));
     }
@@ -158,6 +163,8 @@ class SnapshotAtTheBeginningTest {
         for (long ref : rig.acknowledgeMarks()) {
             Long back = unmarkedRemote.remove(ref) ? waysBack.get(ref) : null;
             if (back == null) continue;
+            // The worst moment for a cut is just before its holder is scanned.
+            if (random.nextBoolean()) cut(new Writer(), back);
             Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(ref).u8(0);
             rig.fromOtherShard(MessageType.SHARD_MARK, mark.longs(new long[] {back}));
         }
