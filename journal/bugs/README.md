@@ -327,4 +327,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [wrong-cluster-command](wrong-cluster-command.md) | an operator's command went to another cluster, which had taken a node's address | fixed |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | fixed |
 | [sorted-cuts-not-sent](sorted-cuts-not-sent.md) | a mark ends without the remote references that a wide object lost | fixed |
+| [compaction-peak](compaction-peak.md) | a full shard takes nearly twice its limit while it compacts | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -3,15 +3,21 @@ package io.driftwood.heap;
 import java.util.function.IntConsumer;
 
 /**
- * Makes the memory that one size of object has left idle useful to the others, or gives it back. It goes over the words
- * twice, in slices. The first pass turns sparse runs into tables, which leaves holes in the pages that the runs were cut
- * from. The second empties the pages that are sparse then.
+ * Makes the memory that one size of object has left idle useful to the others, or gives it back. It works in slices, and
+ * in rounds of two steps. The first turns sparse runs into tables, which leaves holes in the pages that the runs were cut
+ * from. The second goes over all the words, and empties the pages that are sparse then.
  */
 final class Compactor {
     private static final int SLICE_BYTES = 48 << 10;
 
     /** What it counts as, in bytes copied, to look at a word or an object. */
     private static final int LOOK_BYTES = 32;
+
+    /**
+     * One dense run keeps its page, so to shrink the others only takes more memory until pages are emptied. A round
+     * shrinks no more once it has taken this part of the heap.
+     */
+    private static final int ROUND_PART = 16;
 
     private enum Stage {
         IDLE,
@@ -26,6 +32,9 @@ final class Compactor {
     private final IntConsumer beforeRebuild;
 
     private Stage stage = Stage.IDLE;
+    private int nextRun;
+    private int endRun;
+    private long takenInRoundBytes;
     private int nextSlot;
 
     /** The most that the objects have needed since the last compaction. */
@@ -65,15 +74,36 @@ final class Compactor {
     }
 
     void slice(long neededBytes) {
-        if (stage == Stage.IDLE) stage = Stage.SHRINKING_RUNS;
-        if (!pages.chooseSparse()) return;
-        for (int cost = 0; cost < SLICE_BYTES && nextSlot >>> 6 < words.count(); cost += LOOK_BYTES)
-            cost += stage == Stage.SHRINKING_RUNS ? shrinkNextRun() : evacuateNext();
-        if (nextSlot >>> 6 < words.count()) return;
+        if (stage == Stage.IDLE) {
+            nextRun = 0;
+            endRun = words.count();
+            beginRound();
+        }
+        if (stage == Stage.SHRINKING_RUNS) shrinkRuns();
+        else if (pages.chooseSparse()) emptyPages(neededBytes);
+    }
+
+    private void beginRound() {
+        stage = Stage.SHRINKING_RUNS;
+        takenInRoundBytes = 0;
+    }
+
+    private void shrinkRuns() {
+        long beforeBytes = pages.residentBytes();
+        for (int cost = 0; cost < SLICE_BYTES && nextRun < endRun; cost += LOOK_BYTES) cost += shrinkNextRun();
+        takenInRoundBytes += pages.residentBytes() - beforeBytes;
+        if (nextRun < endRun && takenInRoundBytes < pages.residentBytes() / ROUND_PART) return;
+        stage = Stage.EMPTYING_PAGES;
         nextSlot = 0;
-        if (stage == Stage.SHRINKING_RUNS) {
-            stage = Stage.EMPTYING_PAGES;
-            pages.beginCompaction();
+        pages.beginCompaction();
+    }
+
+    private void emptyPages(long neededBytes) {
+        for (int cost = 0; cost < SLICE_BYTES && nextSlot >>> 6 < words.count(); cost += LOOK_BYTES)
+            cost += evacuateNext();
+        if (nextSlot >>> 6 < words.count()) return;
+        if (nextRun < endRun) {
+            beginRound();
         } else {
             stage = Stage.IDLE;
             peakBytes = neededBytes;
@@ -82,8 +112,7 @@ final class Compactor {
     }
 
     private int shrinkNextRun() {
-        int word = nextSlot >>> 6;
-        nextSlot += 64;
+        int word = nextRun++;
         int room = cells.room(word);
         if (live.word(word) == 0) {
             beforeRebuild.accept(word);

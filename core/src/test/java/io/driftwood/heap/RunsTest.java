@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that are leased by the word, lie in runs, and are freed by bitmap. */
@@ -88,6 +89,30 @@ class RunsTest {
                 churn.audit();
             }
         }
+    }
+
+    /** A few dense runs keep most pages, while the objects of the sparse ones are copied out of them. */
+    @ParameterizedTest
+    @CsvSource({"72, 60", "120, 35", "40, 40"})
+    void aCompactionTakesLittleMoreMemoryWhileItRuns(int imageBytes, int freedPercent) {
+        long limitBytes = 128 << 20;
+        fillUpTo(limitBytes, image(imageBytes));
+        for (int slot = 0; slot < heap.slotCount(); slot++)
+            if (slot / 64 % 8 != 0 && random.nextInt(100) < freedPercent) heap.free(slot);
+        long mostBytes = fillUpTo(limitBytes, image(60_000));
+        assertTrue(
+                mostBytes < 1.4 * (double) limitBytes, (double) mostBytes / (double) limitBytes + " times the limit");
+    }
+
+    /** Compacts whenever that is needed, and returns the most memory that the heap took meanwhile. */
+    private long fillUpTo(long limitBytes, byte[] image) {
+        long mostBytes = 0;
+        while (heap.needsCompaction() || heap.bytes() < limitBytes) {
+            if (heap.needsCompaction()) heap.compact();
+            else heap.fill(Refs.slot(heap.create(SizeClasses.of(image.length))), image, 0, image.length);
+            mostBytes = Math.max(mostBytes, heap.residentBytes());
+        }
+        return mostBytes;
     }
 
     @Test
