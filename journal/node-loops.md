@@ -84,5 +84,6 @@ threads, the JIT and the JVM's collector always displace a loop.
 - Nothing moves a member between loops, and once leaders have moved, placement does not even them out among a node's loops.
 - Each loop sends copies at the node's whole rate, and has its own cache of entries.
 - A shard reaches another on the same node through the node's connection to itself.
-- Torture has had one short run with `--loops 2`, on five cores, with the connections that were removed. Its 367,113 answers were right. It failed promise 7, for a transaction that had already waited 2.07 s on cold, crowded
-  JVMs when a node was paused, and was refused 8 ms later. That wait was not traced.
+- Torture has had two short runs with `--loops 2` (seed 1, four nodes on five cores), the first with the connections that were removed. No answer was wrong in 710,000 calls, but **both failed promise 7**: three calls were refused after
+  2.0 to 2.1 s around a pause, which came while the JVMs were cold and the usual p99 was 214 and 671 ms. In the second, the paused node's shards had new leaders within 0.5 s. The same seed failed the same way with one loop, so the loops are
+  probably not the cause. The waits were not traced, and a run with enough cores has yet to be made.
