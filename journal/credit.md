@@ -29,6 +29,9 @@ The tests of slow clusters were run beside it from the fifth row on.
 
 Before the last row, the test's own bound on the p99 of a flood's second five seconds was raised from 1.5 s to 2.5. It is no part of the promise, and 120 programs on full disks take 1.7.
 
+Afterwards, one seed in ten of a flood on slow disks did a third of what it should. One long round had ended a probe, and the window shrank for the 24 rounds until the next. Probes now go by a smoothed round trip,
+and are repeated after three rounds while the window is shrinking. A hundred seeds then passed, and so did the four of each case below, whose figures are from before that.
+
 The simulator had charged a node for a request as its frame arrived, where the node's own clock could not see it. It now does so as the request is answered.
 
 Wrong guesses: that one rule of delay would do for all three limits, with no timing of work; that a smaller window is the gentler experiment; and that a program should always begin less after a long turn.

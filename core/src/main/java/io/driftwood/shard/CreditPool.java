@@ -74,6 +74,7 @@ final class CreditPool {
     private Round round;
 
     private long targetNs = QUEUE_NS;
+    private long usualRoundTripNs;
     private double usualBytesPerNs;
 
     /** The usual rate when there was last no queue, and enough credit. */
@@ -238,6 +239,7 @@ final class CreditPool {
         targetNs = Math.min(2 * ended.meanNs() + QUEUE_NS, roundTripNs == 0 ? MAX_TARGET_NS : targetNs);
         long previousNs = roundTripNs;
         roundTripNs = ended.meanNs();
+        usualRoundTripNs += (roundTripNs - usualRoundTripNs) / 2;
 
         // A node has three members for each that it leads, so this much work for one of them fills most of its loop.
         boolean isLoopFull = 4 * ended.workNs > lengthNs;
@@ -288,8 +290,11 @@ final class CreditPool {
         // A large probe could hold up a full link for as long as an election. On a slow way the window soon shrinks to
         // this.
         boolean isSafe = usualBytesPerNs * roundTripNs < BURST_BYTES;
-        if (isLoopFull || !isSafe || roundTripNs < 0.8 * ceilingNs() || ++shortRounds < roundsToProbe) return;
-        probe = new Probe(usualBytesPerNs, windowBytes, roundTripNs);
+        if (isLoopFull || !isSafe || roundTripNs < 0.8 * ceilingNs()) return;
+        // Well over the ceiling, the window shrinks in every round, so a probe that has failed by chance must soon be
+        // repeated.
+        if (++shortRounds < (usualRoundTripNs > 1.25 * ceilingNs() ? STEADY_ROUNDS : roundsToProbe)) return;
+        probe = new Probe(usualBytesPerNs, windowBytes, usualRoundTripNs);
         windowBytes = 2 * Math.max(windowBytes, usualBytesPerNs * roundTripNs);
     }
 
@@ -298,7 +303,7 @@ final class CreditPool {
         trial.answeredBytes += answeredBytes;
         trial.lengthNs += lengthNs;
         double gain = trial.answeredBytes / (trial.lengthNs * trial.bytesPerNsBefore);
-        boolean hasQueued = roundTripNs > PROBE_DELAY * trial.roundTripNsBefore;
+        boolean hasQueued = usualRoundTripNs > PROBE_DELAY * trial.roundTripNsBefore;
         if (trial.rounds < PROBE_ROUNDS && !hasQueued) return;
         probe = null;
         shortRounds = 0;

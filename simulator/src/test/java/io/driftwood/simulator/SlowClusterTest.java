@@ -122,7 +122,7 @@ class SlowClusterTest {
 
     /** {@code -Doverload.seeds=100} runs the first hundred. */
     static Stream<Arguments> slowAtFirstOrNot() {
-        return LongStream.rangeClosed(1, Integer.getInteger("overload.seeds", 3))
+        return LongStream.rangeClosed(1, Integer.getInteger("overload.seeds", 7))
                 .boxed()
                 .flatMap(seed -> Stream.of(Arguments.of(true, seed), Arguments.of(false, seed)));
     }
