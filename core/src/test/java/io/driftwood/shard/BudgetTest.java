@@ -22,6 +22,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.WatchMessage;
@@ -103,6 +104,17 @@ class BudgetTest {
     }
 
     /** With one at a time, marks fell so far behind that cycles gave up. */
+    @Test
+    void norDeliveriesThatWaitForAnEntryToRideIn() {
+        Writer body = new Writer();
+        new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(body);
+        for (int i = 0; i < 20_000; i++)
+            rig.leader.fromNode(MessageType.DELIVER, rig.otherShard, Reader.of(body.toArray()));
+        assertTrue(usage(Use.READS).bytes() < usage(Use.READS).limitBytes() / 8, usage(Use.READS)::toString);
+        rig.settle();
+        assertTrue(rig.otherShard.frames.size() < 10_000, rig.otherShard.frames.size() + " were kept");
+    }
+
     @Test
     void butAFewMayWaitHoweverSmallTheShare() {
         try (Rig small =
