@@ -103,7 +103,6 @@ class BudgetTest {
         assertEquals(1, rig.otherShard.frames.size());
     }
 
-    /** With one at a time, marks fell so far behind that cycles gave up. */
     @Test
     void norDeliveriesThatWaitForAnEntryToRideIn() {
         Writer body = new Writer();
@@ -115,6 +114,7 @@ class BudgetTest {
         assertTrue(rig.otherShard.frames.size() < 10_000, rig.otherShard.frames.size() + " were kept");
     }
 
+    /** With one at a time, marks fell so far behind that cycles gave up. */
     @Test
     void butAFewMayWaitHoweverSmallTheShare() {
         try (Rig small =
