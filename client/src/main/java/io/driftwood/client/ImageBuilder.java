@@ -3,9 +3,7 @@ package io.driftwood.client;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Refs;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class ImageBuilder {
     private final long header;
-    private @Nullable Maker maker;
-    private @Nullable Ref declared;
+
+    /** By reference field: a handle, the draft of a part, or null. */
+    private final @Nullable Object[] targets;
 
     /** All of the image but the contents of its byte fields, whose sizes are not known until the end. */
-    private byte[] image = ClientCall.NO_BYTES;
+    private final byte[] image;
 
     private byte @Nullable [][] blobs;
 
@@ -32,28 +31,30 @@ public abstract class ImageBuilder {
     /** The numbers must be within the limits that a {@link Draft} checks. */
     protected ImageBuilder(int type, int refs, int longs, int blobs, boolean isImmutable) {
         header = ObjectLayout.header(type, refs, longs, blobs) | (isImmutable ? ObjectLayout.IMMUTABLE : 0);
-    }
-
-    /** Sets the fields. It is called once, by the transaction. */
-    protected abstract void fill();
-
-    final byte[] build(Maker by, Ref object) {
-        maker = by;
-        declared = object;
+        targets = new @Nullable Object[refs];
         image = new byte[ObjectLayout.dataOffset(header)];
         Bytes.putI64(image, 0, header);
-        fill();
+    }
+
+    /** Sets the fields, once. That runs the application's code, so the transaction calls it without its monitor, which the loop needs. */
+    protected abstract void fill();
+
+    /** Once it has been filled. */
+    final byte[] build(Maker maker, Ref object) {
+        for (int field = 0; field < targets.length; field++) {
+            Ref target = targets[field] instanceof Draft part ? maker.createPart(object, part) : (Ref) targets[field];
+            Bytes.putI64(image, ObjectLayout.refOffset(field), maker.idOf(target));
+        }
         return blobs == null ? image : withBlobs(blobs);
     }
 
     public final void setRef(int field, @Nullable Ref value) {
-        long id = value == null ? Refs.NULL : Objects.requireNonNull(maker).idOf(value);
-        Bytes.putI64(image, ObjectLayout.refOffset(View.checkField(field, ObjectLayout.refs(header), "reference")), id);
+        targets[View.checkField(field, targets.length, "reference")] = value;
     }
 
     /** As {@link Draft#setPart}. */
     public final void setPart(int field, Draft part) {
-        setRef(field, Objects.requireNonNull(maker).createPart(Objects.requireNonNull(declared), part));
+        targets[View.checkField(field, targets.length, "reference")] = part;
     }
 
     public final void setLong(int field, long value) {

@@ -216,13 +216,19 @@ public final class Transaction {
     }
 
     /** For the typed layer: as {@link #define}. */
-    public synchronized Ref defineBy(Ref declared, ImageBuilder fields) {
-        return running().define(declared, fields::build);
+    public Ref defineBy(Ref declared, ImageBuilder fields) {
+        fields.fill();
+        synchronized (this) {
+            return running().define(declared, fields::build);
+        }
     }
 
     /** For the typed layer: as {@link #create}, with or without a place. */
-    public synchronized Ref createBy(@Nullable Place place, ImageBuilder fields) {
-        return running().create(place, fields::build);
+    public Ref createBy(@Nullable Place place, ImageBuilder fields) {
+        fields.fill();
+        synchronized (this) {
+            return running().create(place, fields::build);
+        }
     }
 
     public synchronized void setRef(Ref object, int field, @Nullable Ref value) {

@@ -48,10 +48,16 @@ final class Rewrites implements Deferred {
         this.layouts = layouts;
     }
 
-    /** The caller holds the transaction's monitor. */
     void set(Ref object, Field<?, ?> field, @Nullable Object value) {
+        // This runs the application's code, which may wait for the loop, and the loop needs the monitor.
+        Object written = field.slot.flatten(value);
+        synchronized (tx) {
+            setPlain(object, field, written);
+        }
+    }
+
+    private void setPlain(Ref object, Field<?, ?> field, @Nullable Object written) {
         Slot slot = field.slot;
-        Object written = slot.flatten(value);
         Waiting earlier = object.isPending() ? null : waiting.get(new Target(object, slot));
         CompletableFuture<@Nullable Object> stored = earlier != null ? earlier.stored : storedIn(object, field);
         if (earlier == null && stored.isDone() && !stored.isCompletedExceptionally()) {
@@ -166,8 +172,11 @@ final class Rewrites implements Deferred {
         public void setBytesAndList(int bytesField, byte[] bytes, int refField, @Nullable Draft list) {
             // All that can be refused comes before the first change, since a body may catch that and go on.
             Ref made = list == null ? null : tx.create(Place.near(object), list);
-            tx.setBytes(object, bytesField, bytes);
-            tx.setRef(object, refField, made);
+            // Another thread's call must not come between the two writes.
+            synchronized (tx) {
+                tx.setBytes(object, bytesField, bytes);
+                tx.setRef(object, refField, made);
+            }
         }
 
         @Override

@@ -143,11 +143,8 @@ public final class TypedTransaction implements Context {
         else tx.expectType(ref, schema.number(field.layout));
         Slot slot = field.slot;
         if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
-        // A value with handles takes two writes, and another thread's call must not come between them.
-        synchronized (tx) {
-            if (slot.isMerged()) rewrites().set(ref, field, value);
-            else slot.store(value, new Rewrites.Writes(tx, ref));
-        }
+        if (slot.isMerged()) rewrites().set(ref, field, value);
+        else slot.store(value, new Rewrites.Writes(tx, ref));
     }
 
     /** Sends a record through a channel if the transaction commits. */
