@@ -10,10 +10,14 @@ import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A1 and A5: what a program sends, given what a shard's replies say. */
@@ -84,6 +88,55 @@ class CreditWindowTest {
         stage.lastRun = stage.lastTaken;
         stage.pass(100);
         assertEquals(stage.lastRun, stage.one(MessageType.WRITE).number());
+    }
+
+    @Test
+    void aTransactionsMessageThatWaitsForCreditIsNotPassedByALaterSend() {
+        Ref channel = stage.lend(scope, id(1, 2));
+        Stage.Sent inFlight = runOutOfCreditWithBlanksFor(channel);
+        var unused = List.of(sendBy(channel, tx -> {}), scope.async().send(channel, new byte[1]));
+        stage.none(MessageType.WRITE);
+
+        answer(inFlight, Stage.CREDIT_BYTES);
+        assertEquals(List.of("COMMIT", "batch"), kindsSent());
+    }
+
+    @Test
+    void norByALaterDecisionThatSends() {
+        Ref channel = stage.lend(scope, id(1, 2));
+        Ref elsewhere = stage.lend(scope, id(2, 1));
+        Stage.Sent inFlight = runOutOfCreditWithBlanksFor(channel);
+        var unused = List.of(sendBy(channel, tx -> {}), sendBy(channel, tx -> tx.setLong(elsewhere, 0, 1)));
+        stage.reply(stage.one(MessageType.WRITE), Stage.ok());
+        stage.none(MessageType.WRITE);
+
+        answer(inFlight, Stage.CREDIT_BYTES);
+        assertEquals(List.of("COMMIT", "DECIDE"), kindsSent());
+    }
+
+    private Stage.Sent runOutOfCreditWithBlanksFor(Ref channel) {
+        var first = sendBy(channel, tx -> {});
+        stage.grantBlanks();
+        answer(stage.one(MessageType.WRITE), 0);
+        result(first);
+        var unused = write();
+        return stage.one(MessageType.WRITE);
+    }
+
+    private CompletableFuture<Boolean> sendBy(Ref channel, Consumer<Transaction> rest) {
+        return scope.async().transactOnce(tx -> {
+            tx.send(channel, Draft.of());
+            rest.accept(tx);
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    private List<String> kindsSent() {
+        return stage.take(MessageType.WRITE).stream()
+                .flatMap(frame -> frame.requests().stream())
+                .filter(request -> !Stage.isLease(request))
+                .map(request -> Objects.toString(RequestKind.read(Reader.of(request)), "batch"))
+                .toList();
     }
 
     private CompletableFuture<Void> write() {

@@ -9,6 +9,7 @@ import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's reads, or its writes: those that have not left yet, and the credit that the shard has granted for them (A1).
@@ -47,6 +48,9 @@ final class Lane {
     private long waitingBytes;
     private int begunPlaces;
 
+    /** T2: the latest send in {@link #ready} that holds no locks, until it leaves. A decision that sends must not pass it. */
+    private @Nullable Request lastSend;
+
     private int frames;
     private int requestsInFlight;
     private long spentBytes;
@@ -76,9 +80,15 @@ final class Lane {
     }
 
     void add(Request request) {
-        boolean isApart = writes ? request.endsLocks() && !hasCreditToSpare() : request.expectsImmutable;
+        boolean isApart = writes ? passesQueue(request) : request.expectsImmutable;
         (isApart ? apart : ready).add(request);
         queuedBytes += request.ops.length();
+        if (request.keepsPlace() && !request.endsLocks()) lastSend = request;
+    }
+
+    private boolean passesQueue(Request write) {
+        if (!write.endsLocks() || hasCreditToSpare()) return false;
+        return !write.keepsPlace() || lastSend == null || lastSend.ended;
     }
 
     void holdBack(Request newWork) {
@@ -154,7 +164,8 @@ final class Lane {
             Request request = queue.remove();
             Invariants.check(!request.sent, "R5: a request is in one unanswered frame at most");
             request.sent = true;
-            if (!request.isNewWork && !waiting.isEmpty()) begunPlaces++;
+            if (request == lastSend) lastSend = null;
+            if ((!request.isNewWork || request.keepsPlace()) && !waiting.isEmpty()) begunPlaces++;
             request.isNewWork = false;
             frame.requests.add(request);
             bytes += request.ops.length();

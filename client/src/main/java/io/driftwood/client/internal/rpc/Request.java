@@ -64,6 +64,8 @@ public abstract class Request {
     /** A1: it is the first of a call or a transaction, and has not been sent. Nothing else is held back or refused for an overload. */
     boolean isNewWork;
 
+    private boolean sends;
+
     /** It is in a frame that has not been answered. */
     boolean sent;
 
@@ -275,6 +277,16 @@ public abstract class Request {
     /** One that must keep its place among others is never held back. */
     public final void beginsWork() {
         isNewWork = sequencer == null;
+    }
+
+    /** It is the deciding write of a commit that sends a message. */
+    public final void sendsMessage() {
+        sends = true;
+    }
+
+    /** T2: it has a place among the program's sends. So even if it is new work, it is not held back for later ones to pass. */
+    final boolean keepsPlace() {
+        return sends || sequencer != null;
     }
 
     public final void traceBy(@Nullable SpanRecorder trace) {

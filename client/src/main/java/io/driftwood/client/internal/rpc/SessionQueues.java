@@ -63,7 +63,9 @@ final class SessionQueues {
     void add(Request request) {
         Lane lane = request.writes ? writes : reads;
         request.queuedNs = loop.now();
-        boolean mayGo = !request.isNewWork || (lane.isOpen() && !yieldsToCommits(lane) && sessions.takeNewWork());
+        boolean mayGo = !request.isNewWork
+                || request.keepsPlace()
+                || (lane.isOpen() && !yieldsToCommits(lane) && sessions.takeNewWork());
         if (mayGo) lane.add(request);
         else lane.holdBack(request);
     }

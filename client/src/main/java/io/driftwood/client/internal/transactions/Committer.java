@@ -240,6 +240,7 @@ public final class Committer {
 
         private void decide() {
             Request write = requireNonNull(decision);
+            if (changes.sends()) write.sendsMessage();
             order.accept(write);
             submit(write);
             // X9. The withdrawal follows the decision into the home's log, and elsewhere locks have taken over.
