@@ -21,8 +21,8 @@ class Channels:
                 self.lost_leases[who].append((f["start"], f["whole"]))
 
     def may_have_lost_leases(self, who, since, until):
-        """A salvage kills every program."""
-        spans = self.lost_leases[who] + [(f["start"], f["whole"]) for f in self.faults if "salvaged" in f]
+        """A salvage kills every program, and a restored backup has none."""
+        spans = self.lost_leases[who] + [(f["start"], f["whole"]) for f in self.faults if "salvaged" in f or "backup" in f]
         return any(start < until and since < end for start, end in spans)
 
     def messages(self):

@@ -2,11 +2,17 @@
 import os, re, shutil, subprocess, time
 import power
 
+GRACE = 20
+
 
 def node_options(rig, node):
     """What a node is started with, the first time and every other."""
-    settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": "20s",
-                "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m", **rig.settings}
+    settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": f"{GRACE}s",
+                "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m"}
+    if node.zone: settings["zone"] = node.zone
+    # The number of shards would otherwise follow that of the loops.
+    if rig.loops: settings.update({"loops": rig.draw_loops(), "shards-per-node": 1})
+    settings.update(rig.settings)
     return [f"--{name}={value}" for name, value in settings.items()] + ["--insecure"]
 
 
@@ -33,6 +39,25 @@ def restore(rig):
         os.rename(f"{restored}/{os.path.basename(node.data)}", node.data)
         power.forget(node)
     os.rmdir(restored)
+    shutil.rmtree(backup)
+    rig.start(*rig.nodes)
+
+
+def back_up_online(rig):
+    """Whether it has succeeded."""
+    shutil.rmtree(f"{rig.home}/data-backup", ignore_errors=True)
+    return rig.command("backup", f"--to={rig.home}/data-backup").returncode == 0
+
+
+def restore_by_a_plan(rig):
+    """The old cluster is stopped, and rig.nodes are new ones. It leaves those running."""
+    rig.name, rig.seeds = rig.name + "-r", ",".join(node.address for node in rig.nodes[:5])
+    backup, plan = f"{rig.home}/data-backup", f"{rig.home}/plan"
+    restore = [f"{rig.home}/build/driftwood", "restore", "--from", backup, "--plan", plan]
+    subprocess.run(restore + ["--cluster", rig.name, "--nodes", ",".join(node.address for node in rig.nodes)], check=True, stdout=subprocess.DEVNULL)
+    for node in rig.nodes:
+        subprocess.run(restore + ["--node", node.address, "--to", node.data], check=True, stdout=subprocess.DEVNULL)
+    os.remove(plan)
     shutil.rmtree(backup)
     rig.start(*rig.nodes)
 

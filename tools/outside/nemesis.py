@@ -143,9 +143,12 @@ class Nemesis:
     def _command(self, *words):
         if self.rig.command(*words).returncode: raise Stuck(f"driftwood {' '.join(words[:2])} failed: see commands.log")
 
-    def _add_node(self, host=None):
+    def _new_box(self, host=None):
         self.added += 1
-        node = Box(self.rig, self.added, host)
+        return Box(self.rig, self.added, host)
+
+    def _add_node(self, host=None):
+        node = self._new_box(host)
         self.nodes.append(node)
         self.rig.start(node)
         return node
