@@ -6,6 +6,7 @@ import static io.driftwood.client.Stage.id;
 import static io.driftwood.client.Stage.ok;
 import static io.driftwood.client.Stage.outcome;
 import static io.driftwood.client.Stage.result;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A program with two loops is one program to the cluster: T6, G2, L2, Q3, F7 and F8. */
+/** A program with two loops is one program to the cluster: T6, G2, L2, Q3, X7, F7 and F8. */
 class SeveralLoopsTest {
     private static final OutageBoundary WITHOUT_THREE = new OutageBoundary(5, new int[] {3}, new int[0]);
 
@@ -175,12 +176,33 @@ class SeveralLoopsTest {
         assertTrue(sends.get(0).length > 100, "the first to be made is the first to leave");
     }
 
+    /** A home that has aborted one number refuses all lower ones, so each new commit must have a higher. */
+    @Test
+    void commitsAreNumberedInOneOrderWhicheverLoopMakesThem() {
+        long earlier = beginCommit(onSecond);
+        long later = beginCommit(onFirst);
+        assertTrue(later > earlier, later + " follows " + earlier);
+    }
+
     @Test
     void aNumberOfLoopsThatMakesNoSenseIsRefused() {
         Options options = Options.seeds("n:1");
         assertThrows(BadArgumentException.class, () -> options.loops(0));
         assertThrows(BadArgumentException.class, () -> options.loops(17));
         assertThrows(BadArgumentException.class, () -> options.loops(3, 2));
+    }
+
+    /** Gives the number under which a transaction on two shards prepares. */
+    private long beginCommit(Scope scope) {
+        List<Ref> objects = List.of(stage.lend(scope, id(2, 1)), stage.lend(scope, id(3, 1)));
+        var commit = scope.async().transact(tx -> {
+            for (Ref object : objects) tx.setLong(object, 0, 1);
+            return completedFuture(true);
+        });
+        Reader prepare = Reader.of(stage.one(MessageType.WRITE).requests().get(0));
+        assertFalse(commit.isDone());
+        prepare.skip(1);
+        return prepare.i64();
     }
 
     private static RootUpdateMessage update(Sent frame) {

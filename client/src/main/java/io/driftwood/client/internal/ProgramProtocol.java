@@ -143,7 +143,8 @@ public final class ProgramProtocol implements Actor {
         admin = new AdminClient(loop, encoder, maps);
 
         var pools = new BlankPools(loop, dispatcher, roots);
-        committer = new Committer(loop, dispatcher, selector, forwarding, pools, this::id);
+        committer = new Committer(
+                loop, dispatcher, selector, forwarding, pools, this::id, first == null ? null : first.committer);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);

@@ -35,7 +35,7 @@ public final class ProgramLoop {
         mailbox.accept(task);
     }
 
-    /** A shard knows transactions and claims by their program and a number, so each loop counts from a start of its own. */
+    /** A shard knows claims by their program and a number, so each loop counts from a start of its own. */
     public long numbersFrom() {
         return (long) index << 56;
     }

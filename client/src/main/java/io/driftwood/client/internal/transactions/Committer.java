@@ -23,6 +23,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,11 @@ public final class Committer {
     private final ForwardingCache forwarding;
     private final BlankPools pools;
     private final IntSupplier program;
-    private long lastNumber;
+    /**
+     * X7: all of a program's loops share it. A home that aborts one number refuses every lower one of that program's for good, so a
+     * loop that counted apart, and lagged, could commit there no more.
+     */
+    private final AtomicLong lastNumber;
 
     /** X7: how long a participant is to hold locks before it asks the home. It grows only when that has proved too short. */
     private int patienceMs = MIN_PATIENCE_MS;
@@ -57,15 +62,17 @@ public final class Committer {
     /** The commits up to this one had begun when a round was last timed, so they may have met the same election. */
     private long timedThrough;
 
+    /** @param first that of the program's first loop, or null if this is it */
     public Committer(
             ProgramLoop loop,
             Dispatcher dispatcher,
             ShardSelector selector,
             ForwardingCache forwarding,
             BlankPools pools,
-            IntSupplier program) {
+            IntSupplier program,
+            @Nullable Committer first) {
         this.program = program;
-        lastNumber = loop.numbersFrom();
+        lastNumber = first == null ? new AtomicLong() : first.lastNumber;
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.selector = selector;
@@ -141,7 +148,7 @@ public final class Committer {
     private void noteRound(long tookNs) {
         roundNs[0] = roundNs[1];
         roundNs[1] = tookNs;
-        timedThrough = lastNumber;
+        timedThrough = lastNumber.get();
     }
 
     /** One try with one plan. */
@@ -154,7 +161,7 @@ public final class Committer {
         private final Caller<long[]> caller;
         private final CommitPlan plan;
 
-        private final long number = ++lastNumber;
+        private final long number = lastNumber.incrementAndGet();
         private final int patienceGivenMs = patienceMs();
         private final long startNs = loop.now();
         private List<FirstRound> firstRound = List.of();
