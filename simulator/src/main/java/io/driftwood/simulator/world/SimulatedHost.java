@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine at one address. It outlives the processes that run on it, one at a time. */
 public final class SimulatedHost {
     final SimulatedNetwork net;
+    int requestCostFactor = 1;
     final Link.Role role;
     private final String name;
     private final HostTraffic traffic = new HostTraffic();
@@ -79,5 +80,10 @@ public final class SimulatedHost {
     @Override
     public String toString() {
         return name;
+    }
+
+    /** With costs: each request takes this node so many times what the model says. */
+    public void makeRequestsCostlier(int times) {
+        requestCostFactor = times;
     }
 }

@@ -74,7 +74,9 @@ final class SimulatedLink implements Link {
         // Requests are paid for as they are answered, so that the node's own clock sees them run, as a real one does.
         CostModel costs = peer.net.costs;
         if (costs != null)
-            owner.spend(costs.requestNs() * new FrameInFlight(owner.host, peer, queue.getLast()).requestsAnswered());
+            owner.spend(costs.requestNs()
+                    * owner.host.requestCostFactor
+                    * new FrameInFlight(owner.host, peer, queue.getLast()).requestsAnswered());
         return true;
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 20, whatever is full, and however many programs fill it. */
 @Slow
@@ -47,6 +48,21 @@ class CreditTest {
             assertTrue(flood.times.doneMs(99) < 2500, all::toString);
             assertEquals(0, before.times.refused() + after.times.refused(), all::toString);
             assertTrue(after.times.doneMs(99) < 2 * before.times.doneMs(99), all::toString);
+        }
+    }
+
+    /** Credit that was granted for cheap calls would let in seconds of costly ones, and their queue would then stand. */
+    @ParameterizedTest(name = "{0} times as costly")
+    @ValueSource(ints = {2, 3, 5})
+    void aFloodOfCallsThatHaveBecomeCostlyLeavesNoLongQueue(int times) {
+        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1)) {
+            cluster.offer(0.8, 2);
+            cluster.makeRequestsCostlier(times);
+            cluster.offer(2.0 / times, 10);
+            Ended flood = cluster.offer(2.0 / times, 10);
+            assertEquals(0, flood.times.failed(), flood::toString);
+            assertTrue(flood.times.done() >= 0.8 * 10 * Scarcity.LOOP.callsPerSecond / times, flood::toString);
+            assertTrue(flood.times.refused() > 0 && flood.times.doneMs(50) < 600, flood::toString);
         }
     }
 }

@@ -129,6 +129,10 @@ final class FloodedCluster implements AutoCloseable {
                         .toList()));
     }
 
+    void makeRequestsCostlier(int times) {
+        for (Machine machine : cluster.machines()) machine.host().makeRequestsCostlier(times);
+    }
+
     /** As a Poisson process, at so many times the capacity in all. */
     Ended offer(double load, int seconds) {
         ended = new Ended(programs.size());
