@@ -141,6 +141,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
+| [Four small changes](cheap-steps.md) | Always deliver; box no slot; search the map by halves; carry the milestone in the header | Delivering took p50 from 3.2 ms to 2.1 to 2.6. The rest don't show in time on four nodes |
 | [The frames of the new data path](next-frames.md) | A commit is guards and effects, on references leased by the word. The design on paper | A node spends 32 µs on a replan, and a bare program 4 to 6 |
 | [A true comparison](true-comparison.md) | One batching driver for every peer, with Valkey added | We had claimed 2.3 times Redis. We are level with it, and do 0.6 times what Valkey does |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program keeps all its shards busy on a quick network | On a slow network writing first took 58 ms against 42; at 400 simulated nodes it doubled p99 |

@@ -1,6 +1,8 @@
 # Delivering remote objects, or writing them first
 
-**Decision.** A transaction's home delivers its new objects to other shards, unless the program is busy (four requests in flight for each shard that it has used, and at least 16)
+**Since `119dbc69` the home always delivers:** see [the measurement](cheap-steps.md).
+
+**The first decision.** A transaction's home delivers its new objects to other shards, unless the program is busy (four requests in flight for each shard that it has used, and at least 16)
 and the home is near (its quickest recent answer took under 1 ms). Then the program writes them first. There is no setting.
 
 **The problem.** A delivery saves a round of writes, which is two round trips. But each remote object then passes through two logs, and six copies
