@@ -37,7 +37,6 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     private static final double BEHIND_FULLNESS = 0.25;
 
     private static final int LARGE_WRITE_BYTES = 128 << 10;
-    private static final double NEARLY_FULL = 0.8;
     private static final int MAX_UNAPPLIED_COMMANDS = 64;
 
     private final Heap heap;
@@ -237,12 +236,6 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
      */
     public boolean admitsWrite(int bytes) {
         return bytes < LARGE_WRITE_BYTES || state.remoteSatbFullness() <= BEHIND_FULLNESS || !marker.isDraining();
-    }
-
-    /** Whether collection is what this shard is short of, so that more writes would lose a cycle or fill the heap. */
-    public boolean isShort() {
-        return state.remoteSatbFullness() > BEHIND_FULLNESS
-                || (pacer.backlog() > heap.objects() / 16 && heap.bytes() > NEARLY_FULL * log.limitBytes());
     }
 
     /** Counts work for the collector that began then, and has just ended. */
