@@ -232,6 +232,7 @@ public final class Simulation {
         if (world.violation() != null || workload.programs().isEmpty()) return;
         SimulatedProgram program = injector.anyProgram();
         // N6 takes a third party that both know of. The one node that the cut leaves may have only just joined.
+        await("a node does not join", cluster::listsEveryMachine);
         await("a program does not learn the map", () -> program.hasEnded() || program.knows(cluster.map()));
         HalfCutCheck watch = new HalfCutCheck(world, net, shadows, oracle, program);
         await("a call never ends", watch::isReady);

@@ -108,6 +108,7 @@ class ChurnSceneTest {
         // cycle.
         shadows.watch(ShardObserver.NONE);
         shadows.compareSeldom();
+        shadows.keepNoHistory();
         assertTrue(world.runUntil(() -> cluster.openShards().length == NODES && cluster.isAtRest(), 60 * SECOND));
         SteadyPlans plans = new SteadyPlans(workload, ORDERS_PER_SHARD);
         assertTrue(world.runUntil(plans::isLoaded, 300 * SECOND), () -> plans.refusals() + " " + world.violation());

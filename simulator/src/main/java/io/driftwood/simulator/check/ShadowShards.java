@@ -14,6 +14,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class ShadowShards implements AutoCloseable {
     private int digestEvery = 16;
     private long entries;
     private boolean compares = true;
+    private boolean keepsHistory = true;
     private ShardObserver watcher = ShardObserver.NONE;
     private BiConsumer<Integer, Shard> afterEachEntry = (_, _) -> {};
     private final Set<Long> freed = new HashSet<>();
@@ -73,7 +76,7 @@ public final class ShadowShards implements AutoCloseable {
             @Override
             public void freeing(long ref, boolean locally) {
                 freedUnseen.add(ref);
-                freed.add(ref);
+                if (keepsHistory) freed.add(ref);
                 watcher.freeing(ref, locally);
             }
         };
@@ -132,6 +135,11 @@ public final class ShadowShards implements AutoCloseable {
         digestEvery = 4096;
     }
 
+    /** For a long run on which nothing is founded: keeps only a checksum of each entry, and no list of what was freed. */
+    public void keepNoHistory() {
+        keepsHistory = false;
+    }
+
     /** How many entries a checkpoint has, given its chunks, each after its length. */
     public long entriesIn(int id, Reader chunks) {
         Shard shard = new Shard(new Bystander(id), context);
@@ -149,7 +157,9 @@ public final class ShadowShards implements AutoCloseable {
                 if (!compares) return;
                 if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
                 Shadow shadow = shadows.computeIfAbsent(shard, id -> new Shadow(new Shard(new Bystander(id), context)));
-                byte[] bytes = Arrays.copyOfRange(entry, offset, offset + length);
+                byte[] bytes = keepsHistory
+                        ? Arrays.copyOfRange(entry, offset, offset + length)
+                        : checksum(entry, offset, length);
                 inherit(shard, shadow, count, bytes);
                 if (count == shadow.entries.size() + 1) {
                     if (count % digestEvery == 0) shadow.digests.put(count, shadow.shard.digest());
@@ -176,6 +186,12 @@ public final class ShadowShards implements AutoCloseable {
                 freed.accept(ref);
             }
         };
+    }
+
+    private static byte[] checksum(byte[] entry, int offset, int length) {
+        var crc = new CRC32C();
+        crc.update(entry, offset, length);
+        return ByteBuffer.allocate(Long.BYTES).putLong(crc.getValue()).array();
     }
 
     /** How many entries have been committed, in all shards. */

@@ -243,6 +243,11 @@ public final class Cluster implements AutoCloseable {
         return map.rootShard() != 0 && !map.ancestry().isFounding() && groups().allMatch(this::isRepaired);
     }
 
+    /** A node that a salvage has left out is not listed until it has set its data aside. */
+    public boolean listsEveryMachine() {
+        return machines().stream().allMatch(machine -> map.nodeAt(machine.host().address()) != null);
+    }
+
     public boolean hasThreeMembersEverywhere() {
         return groups().allMatch(group -> membersOf(group).size() >= 3) && (salvages() == 0 || isRepaired());
     }
