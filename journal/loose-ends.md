@@ -1,6 +1,6 @@
-# Loose ends of the new contracts
+# Loose ends
 
-**Decision.** These failures were seen after leases, salvage, founding and conversion came in, and are not mended. None has a test that is expected to fail, since a seed
+**Decision.** These failures were seen after leases, salvage, founding, conversion and the new data path came in, and most are not mended. None has a test that is expected to fail, since a seed
 gives another run once any schedule changes. Replay them at the commit that is named. Each needs to be traced, and then a fix, or a file in [bugs/](bugs/README.md).
 
 ## Two seeds of 4,000, at `42db0915`
@@ -16,3 +16,16 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
   The outside check has no step for it, and stops there. Since [the log is written once](writing-once.md), a power cut can do that only to a batch that is copied: one within a single block, or on a disk whose syncs take over 5 ms.
 - **`StuckDisksTest` passes though a leader ignores `NO_ROOM`,** and its two tests of that did at `b22995f8` too. So they don't reach `Progress.lacksRoom`, which needs a test of its own.
+
+## Since the new data path
+
+- **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced.
+- **A coordinator that never lasts 30 s ends no lease,** so programs that keep dying can still fill the heap then. The scene of churn restarts it only every five minutes, and torture's spares it.
+- **Torture broke promise 7** in three runs on five cores, at `d0b0f84f`, with one loop and with two: calls waited 2.0 to 2.1 s at the first pause, on cold JVMs.
+- **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
+- **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
+- **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
+- **The simulator seems to make no object with over 256 references.** That is how a bug that freed live objects passed its seeds, until it was found by reading (`68f4d004`).
+- **Memory outside the budget:** a prepare's effects, up to 16 MiB for a shard, and the queues between a node's loops, 44 MiB for each further loop. Frames that those drop are not told to credit.
+- **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit.
+- **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
