@@ -22,7 +22,7 @@ The tests of slow clusters were run beside it from the fifth row on.
 | The leader times its requests, and grants no more than it could run. The window is multiplied by how far round trips are from a ceiling | 10 | Loops were nearly cured. A window that nobody filled grew to 2 MB on old round trips, and then took 400 ms to cross the link |
 | **The window is a smoothed rate times the ceiling** | 7 | Steady. Slow disks were now refused for a second, and a full program's refusals waited 81 to 112 ms for its turns |
 | A rate that falls as round trips grow is taken for a slow way, once. A program begins less new work after a long turn. Idle sessions' grants no longer overlap fourfold | 6 | Both of those were cured |
-| A slow way is proved by shrinking the window, and seeing that round trips don't follow | 5 | This was in all the rows above, in several forms. One noisy round proved it falsely, and then the queue was 600 ms. Made stricter, it never ended: six programs on a slow disk sat at one request each, and did 301 of 2,750 |
+| A slow way is proved by shrinking the window, and seeing that round trips don't follow | 5 | This was in all the rows above, in several forms, of which one is `9ba7fa6f`. One noisy round proved it falsely, and then the queue was 600 ms. Made stricter, it never ended: six programs on a slow disk sat at one request each, and did 301 of 2,750 |
 | **It is proved by doubling the window, and seeing that the rate follows** | 5 | Slow ways were cured. On a full link a probe of 2 MB cost an election |
 | A late term check asks the leader to confirm, and no longer repeats the read | 5 | In one case 2,400 frames of large reads had been repeated. Reads on a full link went from 77% to 88% of its capacity |
 | **Probes only of under 128 KiB.** A call that has waited a third of its time may go beside a session's one request | 0 | Among 120 programs, chance had left a few queues too long for one request in each round trip |
