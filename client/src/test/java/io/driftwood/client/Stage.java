@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.wire.Bottleneck;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -46,6 +47,7 @@ final class Stage implements Loop {
     static final long MS = 1_000_000;
     static final int PROGRAM = 7;
     static final long TERM = 5;
+    static final int CREDIT_BYTES = 128 << 10;
 
     /** The slot of the first blank that the stage grants. The rest follow it, whatever their shards. */
     static final int FIRST_BLANK = 1000;
@@ -132,7 +134,7 @@ final class Stage implements Loop {
 
     static Writer frame(MessageType type, int group) {
         Writer frame = new Writer().begin(type, group);
-        if (type.isReply()) new ReplyHeader().set(TERM, Milestone.NONE).write(frame);
+        if (type.isReply()) new ReplyHeader().set(TERM, Milestone.NONE).granting(CREDIT_BYTES, Bottleneck.NONE).write(frame);
         return frame;
     }
 

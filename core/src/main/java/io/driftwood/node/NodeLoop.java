@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.wire.Demand;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
@@ -171,7 +172,7 @@ final class NodeLoop implements LoopView {
             if (!witnesses.turnAway(group(group), program, seen, from))
                 coordinator.fromProgram(type, program, from, body);
         } else if (keys == null || forDirectory) redirect(from, group);
-        else programToShard(type, group, header.session(), seen, keys, from, body);
+        else programToShard(type, group, header.session(), seen, header.demand(), keys, from, body);
     }
 
     private void programToShard(
@@ -179,17 +180,19 @@ final class NodeLoop implements LoopView {
             int group,
             long session,
             @Nullable Milestone seen,
+            Demand demand,
             ProgramKeys keys,
             Link from,
             Reader body) {
 
         Shard shard = ledShard(group);
         if (shard == null) {
-            keepOrRedirect(group, from, body, kept -> programToShard(type, group, session, seen, keys, from, kept));
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, session, seen, demand, keys, from, kept));
             return;
         }
         int program = SessionId.program(session);
         if (witnesses.turnAway(group(group), program, seen, from)) return;
+        shard.asked(type, session, from, demand);
         if (type == MessageType.FENCE)
             shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
         else shard.fromProgram(type, session, from, body);

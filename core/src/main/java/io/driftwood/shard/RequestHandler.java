@@ -1,5 +1,8 @@
 package io.driftwood.shard;
 
+import java.util.Objects;
+import io.driftwood.wire.Bottleneck;
+import io.driftwood.wire.Demand;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.gc.shard.LeaderCollector;
@@ -74,6 +77,8 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
+    private final CreditPool readCredit;
+    private final CreditPool writeCredit;
     private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private final Account readAccount;
@@ -86,12 +91,16 @@ final class RequestHandler {
     private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int clientsAfterTidying;
     private int fencedAtTidying;
+    private long applyingSinceNs;
     final Referrers referrers;
     final Watches watches;
     long requests;
 
     /** What this leader knows of a program beyond its {@link ClientSession}. */
     private final class ClientConnection implements Consumer<Writer> {
+        final long id;
+        final CreditPool.Share readShare = new CreditPool.Share();
+        final CreditPool.Share writeShare = new CreditPool.Share();
         Link link;
         long lastProposed;
 
@@ -105,13 +114,16 @@ final class RequestHandler {
 
         long floodedNs;
 
-        ClientConnection(Link link) {
+        ClientConnection(long id, Link link) {
+this.id = id;
             this.link = link;
         }
 
+        /** Sends the reply to the WRITE that is being applied. */
         @Override
         public void accept(Writer frame) {
-            reply(link, frame);
+            reply(this, true, link, frame);
+writeCredit.worked(loop.nanoTime() - applyingSinceNs);
         }
     }
 
@@ -133,6 +145,8 @@ final class RequestHandler {
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, this::due);
+        this.readCredit = new CreditPool(beganNs);
+        this.writeCredit = new CreditPool(beganNs);
         this.referrers = new Referrers(state);
         this.watches = new Watches(
                 state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
@@ -158,10 +172,23 @@ final class RequestHandler {
         }
     }
 
-    private void reply(Link to, Writer frame) {
+    /** A1. It comes just before the READ or WRITE that brought it. */
+    void asked(long id, boolean writes, Link from, Demand demand) {
+        ClientConnection client = state.collector.isFenced(SessionId.program(id)) ? null : admit(id, from);
+        if (client == null) return;
+        if (writes) writeCredit.asked(client.writeShare, demand, loop.nanoTime());
+        else readCredit.asked(client.readShare, demand, loop.nanoTime());
+    }
+
+    private void reply(ClientConnection client, boolean toWrite, Link to, Writer frame) {
         LogPosition committed = group.committed();
-        header.set(group.term(), new Milestone(committed.past(), committed.index()))
-                .stamp(frame);
+        header.set(group.term(), new Milestone(committed.past(), committed.index()));
+        ClientSession session = state.sessions.get(client.id);
+        header.writing(session == null ? 0 : session.lastWrite, client.lastProposed);
+        if (!toWrite) header.granting(readCredit.grant(client.readShare), readCredit.bottleneck());
+        else if (isHeldBack(client)) header.granting(1, Bottleneck.COLLECTOR);
+        else header.granting(writeCredit.grant(client.writeShare), writeCredit.bottleneck());
+        header.stamp(frame);
         to.send(frame);
     }
 
@@ -192,8 +219,10 @@ final class RequestHandler {
     }
 
     private void queueRead(long id, ClientConnection client, Link from, Reader body, MessageType type) {
-        if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                && reads.add(id, from, body, type, priority(client.readsWaiting, body))) client.readsWaiting++;
+        if (client.readsWaiting >= MessageType.MAX_WRITES_IN_FLIGHT
+                || !reads.add(id, from, body, type, priority(client.readsWaiting, body))) return;
+        client.readsWaiting++;
+        readCredit.countInside(1, loop.nanoTime());
     }
 
     private static Priority priority(int framesWaiting, Reader body) {
@@ -216,11 +245,14 @@ final class RequestHandler {
     private void due(long id, Link from, Reader body, MessageType type) {
         ClientConnection client = clients.get(id);
         if (client != null) client.readsWaiting--;
-        read(id, from, body, type);
+        long nowNs = loop.nanoTime();
+        readCredit.countInside(-1, nowNs);
+        // Only the connections of fenced programs are ever forgotten.
+        if (!refuseIfFenced(id, from)) read(Objects.requireNonNull(client), from, body, type, nowNs);
     }
 
-    private void read(long id, Link from, Reader body, MessageType type) {
-        if (refuseIfFenced(id, from)) return;
+    private void read(ClientConnection client, Link from, Reader body, MessageType type, long sinceNs) {
+        long id = client.id;
         if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the outage boundary
             // first.
@@ -237,9 +269,13 @@ final class RequestHandler {
             provisionalReply.set(group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
-        requests += interpreter.run(
+        int bytes = body.remaining() - out.length();
+int count = interpreter.run(
                 body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
-        reply(from, out);
+        requests += count;
+        readCredit.answered(client.readShare, Demand.cost(bytes + out.length(), count), sinceNs);
+        reply(client, false, from, out);
+readCredit.worked(loop.nanoTime() - sinceNs);
         out.reset(MAX_IDLE_BYTES);
         interpreter.passedOn().send(id, routes);
     }
@@ -269,7 +305,7 @@ final class RequestHandler {
             if (state.collector.boundary().lacksProgram(SessionId.program(id))) {
                 propose(id, client, body);
             } else {
-                state.sessions.resend(session, number, client);
+                state.sessions.resend(session, number, frame -> reply(client, true, from, frame));
             }
             return;
         }
@@ -308,6 +344,7 @@ final class RequestHandler {
         record.raw(body.array(), body.position(), body.remaining());
         log.endRecord();
         client.writesWaiting++;
+writeCredit.countInside(1, loop.nanoTime());
         return true;
     }
 
@@ -328,7 +365,7 @@ final class RequestHandler {
         // Sessions outlast the term, so they are counted too.
         boolean hasSessionRoom = state.sessions.count() < most || state.sessions.get(id) != null;
         if (clients.size() >= most || !hasSessionRoom) return null;
-        client = new ClientConnection(from);
+        client = new ClientConnection(id, from);
         clients.put(id, client);
         return client;
     }
@@ -346,6 +383,8 @@ final class RequestHandler {
         ClientConnection client = clients.get(id);
         if (client == null) return null;
         client.writesWaiting--;
+applyingSinceNs = loop.nanoTime();
+writeCredit.countInside(-1, applyingSinceNs);
         return client;
     }
 
@@ -353,12 +392,14 @@ final class RequestHandler {
         return collector.clientRoots(id);
     }
 
-    /** A frame of so many requests has been applied, and has added so many references to the remote SATB queue. */
-    void wrote(long id, int count, long remoteCuts) {
+    /** A frame of so many requests and bytes has been applied, and has added so many references to the remote SATB queue. */
+    void wrote(long id, int count, int bytes, long remoteCuts) {
         requests += count;
         collector.noteChange();
-        ClientConnection client = remoteCuts < FLOOD_CUTS ? null : clients.get(id);
+        ClientConnection client = clients.get(id);
         if (client == null) return;
+        writeCredit.answered(client.writeShare, Demand.cost(bytes, count), applyingSinceNs);
+        if (remoteCuts < FLOOD_CUTS) return;
         client.hasFlooded = true;
         client.floodedNs = loop.nanoTime();
     }

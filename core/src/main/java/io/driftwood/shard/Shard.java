@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.Demand;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.ExpiredPrograms;
@@ -57,6 +58,11 @@ public final class Shard implements StateMachine {
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(MessageType type, long session, Link from, Reader body) {
         if (leader != null) leader.fromProgram(type, session, from, body);
+    }
+
+    /** A1: what the session wants, as the header of the frame that it is about to be given says. */
+    public void asked(MessageType type, long session, Link from, Demand demand) {
+        if (leader != null && demand.wantedBytes() > 0) leader.handler.asked(session, type == MessageType.WRITE, from, demand);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */
@@ -224,6 +230,7 @@ public final class Shard implements StateMachine {
         sessions.forget(session, write.resolved());
         ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(id);
         long heldBytes = session.replies.bytes();
+        int bytes = frame.remaining();
         long cutsBefore = state.collector.remoteCuts();
         Writer reply = sessions.beginReply(number);
         interpreter.beginWrite(token);
@@ -236,8 +243,8 @@ public final class Shard implements StateMachine {
                 clientRoots,
                 sessions.quota.roomBytes(heldBytes),
                 sessions.quota.refusal(heldBytes));
+        if (handler != null) handler.wrote(id, count, bytes, state.collector.remoteCuts() - cutsBefore);
         sessions.endReply(session, number, interpreter.unrun(), replyTo);
-        if (handler != null) handler.wrote(id, count, state.collector.remoteCuts() - cutsBefore);
     }
 
     /**

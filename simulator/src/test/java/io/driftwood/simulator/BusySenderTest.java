@@ -20,7 +20,6 @@ class BusySenderTest {
     }
 
     @Test
-    @KnownBug("busy-sender")
     void orForTheSends() {
         assertReadsAreQuick(true);
     }

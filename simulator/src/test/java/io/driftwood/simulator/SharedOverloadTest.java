@@ -76,7 +76,6 @@ class SharedOverloadTest {
     }
 
     @Test
-    @KnownBug("shared-overload")
     void soAreSeveralThatDoTogether() {
         survivesTwice(6);
     }

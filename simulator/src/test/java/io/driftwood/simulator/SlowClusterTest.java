@@ -74,7 +74,6 @@ class SlowClusterTest {
     }
 
     @Test
-    @KnownBug("risen-rate")
     void andIfTheRateDoublesJustThen() {
         try (var scene = new ContentionScene(CELLS, 200 * US, 1)) {
             probe(scene, 3 * PROBES_PER_SECOND);

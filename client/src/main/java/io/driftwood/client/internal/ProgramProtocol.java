@@ -367,7 +367,7 @@ public final class ProgramProtocol implements Actor {
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
         if (type.isReply()) encoder.seen.saw(session.shard, header.read(in).committed());
         switch (type) {
-            case REPLY -> session.replied(from, reply.read(in), in);
+            case REPLY -> session.replied(from, header, reply.read(in), in);
             case PROVISIONAL_REPLY -> session.repliedProvisionally(from, header, provisionalReply.read(in), in);
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));

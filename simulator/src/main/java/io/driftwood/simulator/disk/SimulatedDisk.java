@@ -33,6 +33,7 @@ public final class SimulatedDisk {
     private final List<Mount> mounted = new ArrayList<>();
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 1_000_000;
+    private double nsPerByte;
     private Consumer<String> destroyed = _ -> {};
     private long roomBytes = Disk.Space.UNLIMITED_BYTES;
     private Set<Disk.IoQueue> hung = Set.of();
@@ -228,6 +229,11 @@ public final class SimulatedDisk {
     }
 
     /** Each later operation takes a time drawn from this range, ends included. */
+    /** From now on its writes share this much, and each takes its latency besides. */
+    public void limitBandwidth(long bytesPerSecond) {
+        nsPerByte = 1e9 / bytesPerSecond;
+    }
+
     public void setLatencyNs(long min, long max) {
         minLatencyNs = min;
         maxLatencyNs = max;
@@ -248,6 +254,7 @@ public final class SimulatedDisk {
 
     private final class Mount implements Disk {
         private final Loop loop;
+        private long transferredNs = Long.MIN_VALUE;
         private final List<ArrayDeque<Operation>> queues = new ArrayList<>();
 
         Mount(Loop loop) {
@@ -308,7 +315,14 @@ public final class SimulatedDisk {
                 IoQueue kind, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
             checkAligned(offset, from.limit());
             var write = new Write(name, Math.toIntExact(offset), from, sync);
-            submit(kind, new Operation(write::begin, write::end, completion));
+            submit(kind, new Operation(write::begin, write::end, afterTransfer(from.limit(), completion)));
+        }
+
+        private Completion afterTransfer(int bytes, Completion completion) {
+            if (nsPerByte == 0) return completion;
+            transferredNs = Math.max(transferredNs, loop.nanoTime()) + (long) (bytes * nsPerByte);
+            long endNs = transferredNs;
+            return failure -> loop.schedule(endNs - loop.nanoTime(), () -> completion.completed(failure));
         }
 
         @Override

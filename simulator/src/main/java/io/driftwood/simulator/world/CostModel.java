@@ -34,8 +34,4 @@ public record CostModel(
     NetworkProfile network() {
         return NetworkProfile.fair(roundTripNs * 4 / 5);
     }
-
-    long toReceiveNs(int requests) {
-        return frameNs + requestNs * requests;
-    }
 }

@@ -1,5 +1,9 @@
 package io.driftwood.simulator.world;
 
+import io.driftwood.wire.message.RequestList;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.platform.Link;
 import io.driftwood.routing.Router;
 import io.driftwood.wire.Bytes;
@@ -50,18 +54,16 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
         return new Reader().wrap(bytes, at, bytes.length - at - clusterIdBytes);
     }
 
-    /** How many of a program's requests it brings to a shard, if this is its last hop. */
-    int requestsToServe() {
-        int headBytes = switch (type()) {
-            case READ, PROVISIONAL_READ, IMMUTABLE_READ -> ReadMessage.HEAD_BYTES;
-            case WRITE -> WriteMessage.HEAD_BYTES;
-            default -> 0;
-        };
-        if (headBytes == 0 || MessageType.of(bytes[0]) == MessageType.RELAY) return 0;
+    /** How many of a program's requests it answers, if this is its first hop. */
+    int requestsAnswered() {
+        boolean isReply = type() == MessageType.REPLY || type() == MessageType.PROVISIONAL_REPLY;
+        if (!isReply || MessageType.of(bytes[0]) == MessageType.RELAYED) return 0;
         Reader in = body();
-        new ProgramHeader().read(in);
+        in.skip(ReplyHeader.BYTES);
+        if (type() == MessageType.REPLY) new ReplyMessage().read(in);
+        else new ProvisionalReplyMessage().read(in);
         int count = 0;
-        for (in.skip(headBytes); in.hasMore(); in.skip(in.i32())) count++;
+        for (; in.hasMore(); RequestList.checkOutcomes(in, 1)) count++;
         return count;
     }
 

@@ -18,6 +18,12 @@ public final class SimulatedHost {
 
     private long tunnelFreeNs;
 
+    /** 0 if its link has no limit. */
+    private long bytesPerSecond;
+
+    private long outFreeNs;
+    private long inFreeNs;
+
     SimulatedHost(SimulatedNetwork net, String name, Link.Role role) {
         this.net = net;
         this.name = name;
@@ -32,6 +38,32 @@ public final class SimulatedHost {
     long passTunnel(long atNs, long takesNs) {
         tunnelFreeNs = Math.max(tunnelFreeNs, atNs) + takesNs;
         return tunnelFreeNs;
+    }
+
+    /**
+     * From now on all its packets wait in one queue for each direction, which drops nothing, however long it grows. Only for a
+     * network with costs.
+     */
+    public void limitLink(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    boolean hasLimitedLink() {
+        return bytesPerSecond != 0;
+    }
+
+    /** When a packet that is sent at this time has left. */
+    long passOut(long atNs, int bytes) {
+        if (bytesPerSecond == 0) return atNs;
+        outFreeNs = Math.max(outFreeNs, atNs) + bytes * World.SECOND / bytesPerSecond;
+        return outFreeNs;
+    }
+
+    /** When a packet that reaches its link at this time has come in. */
+    long passIn(long atNs, int bytes) {
+        if (bytesPerSecond == 0) return atNs;
+        inFreeNs = Math.max(inFreeNs, atNs) + bytes * World.SECOND / bytesPerSecond;
+        return inFreeNs;
     }
 
     public HostTraffic traffic() {

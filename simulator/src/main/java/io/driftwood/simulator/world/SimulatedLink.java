@@ -71,6 +71,9 @@ final class SimulatedLink implements Link {
         if (!isConnected() && !outgoing) return false;
         queue.add(Arrays.copyOfRange(frame, offset, offset + length));
         queuedBytes += length;
+        // Requests are paid for as they are answered, so that the node's own clock sees them run, as a real one does.
+        CostModel costs = peer.net.costs;
+        if (costs != null) owner.spend(costs.requestNs() * new FrameInFlight(owner.host, peer, queue.getLast()).requestsAnswered());
         return true;
     }
 
@@ -156,8 +159,8 @@ final class SimulatedLink implements Link {
         end.owner.receive(owner.host.role, () -> {
             end.owner.spend(costs.packetNs());
             for (byte[] frame : frames) {
-                end.owner.spend(costs.toReceiveNs(new FrameInFlight(owner.host, peer, frame).requestsToServe()));
-                end.receive(frame);
+end.owner.spend(costs.frameNs());
+end.receive(frame);
             }
         });
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries frames between hosts, by its profile and whatever cuts and stalls are in force. */
 public final class SimulatedNetwork {
+    private static final int PACKET_HEADER_BYTES = 40;
+
     final World world;
     final SeededRandom random;
 
@@ -63,7 +65,7 @@ public final class SimulatedNetwork {
         return host;
     }
 
-    SimulatedHost host(String address) {
+    public SimulatedHost host(String address) {
         return Objects.requireNonNull(hosts.get(address), address);
     }
 
@@ -131,7 +133,9 @@ public final class SimulatedNetwork {
         from.traffic().packets++;
         link.peer.traffic().packets++;
         if (costs != null) {
-            transmit(link, List.copyOf(frames), costs);
+            // On a narrow link, the first frames are in use while the last are still on their way.
+            if (from.hasLimitedLink() || link.peer.hasLimitedLink()) for (byte[] frame : frames) transmit(link, List.of(frame), costs);
+            else transmit(link, List.copyOf(frames), costs);
             return;
         }
         link.lastArrivalNs = Math.max(link.lastArrivalNs, world.nowNs() + latencyNs());
@@ -152,13 +156,16 @@ public final class SimulatedNetwork {
     private void transmit(SimulatedLink link, List<byte[]> frames, CostModel costs) {
         link.owner.spend(costs.packetNs());
         long leavesNs = link.owner.host.passTunnel(world.nowNs() + link.owner.spentNs(), costs.tunnelNs());
+        int bytes = PACKET_HEADER_BYTES + frames.getFirst().length;
+        leavesNs = link.owner.host.passOut(leavesNs, bytes);
         link.lastArrivalNs = Math.max(link.lastArrivalNs, leavesNs + latencyNs());
         Runnable arrival = () -> {
             if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
         };
         world.after(link.lastArrivalNs - world.nowNs(), () -> {
-            if (costs.tunnelNs() == 0) arrival.run();
-            else world.after(link.peer.passTunnel(world.nowNs(), costs.tunnelNs()) - world.nowNs(), arrival);
+            long inNs = link.peer.passIn(link.peer.passTunnel(world.nowNs(), costs.tunnelNs()), bytes);
+            if (inNs == world.nowNs()) arrival.run();
+            else world.after(inNs - world.nowNs(), arrival);
         });
     }
 

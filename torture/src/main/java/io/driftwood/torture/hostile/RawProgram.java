@@ -15,7 +15,7 @@ final class RawProgram {
     private static final int EXPIRED = 4;
     private static final int JOINED = 14;
     private static final int JOIN_REFUSED = 32;
-    private static final int REPLY_HEADER_BYTES = 20;
+    private static final int REPLY_HEADER_BYTES = 41;
 
     /** Longer than an attack and the checks that follow it. */
     private static final long LEASE_MS = 30_000;

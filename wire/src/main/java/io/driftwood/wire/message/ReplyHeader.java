@@ -1,5 +1,6 @@
 package io.driftwood.wire.message;
 
+import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
@@ -7,13 +8,17 @@ import io.driftwood.wire.Writer;
 
 /** What a shard's leader says of itself before the body of each {@link MessageType#isReply reply}. A flyweight. */
 public final class ReplyHeader {
-    public static final int BYTES = 20;
+    public static final int BYTES = 41;
 
     /** It follows the frame's type and group. */
     private static final int OFFSET = 3;
 
     private long term;
     private Milestone committed = Milestone.NONE;
+    private int creditBytes;
+    private Bottleneck bottleneck = Bottleneck.NONE;
+    private long lastRun;
+    private long lastTaken;
 
     public ReplyHeader set(long term, Milestone committed) {
         this.term = term;
@@ -21,12 +26,26 @@ public final class ReplyHeader {
         return this;
     }
 
+    public ReplyHeader granting(int creditBytes, Bottleneck bottleneck) {
+        this.creditBytes = creditBytes;
+        this.bottleneck = bottleneck;
+        return this;
+    }
+
+    /** The numbers of the session's latest WRITE that has run, and of the latest that this leader has taken for its log. */
+    public ReplyHeader writing(long lastRun, long lastTaken) {
+        this.lastRun = lastRun;
+        this.lastTaken = lastTaken;
+        return this;
+    }
+
     public ReplyHeader read(Reader in) {
-        return set(in.i64(), Milestone.read(in));
+        return set(in.i64(), Milestone.read(in)).granting(in.i32(), Bottleneck.read(in)).writing(in.i64(), in.i64());
     }
 
     public void write(Writer out) {
         committed.write(out.i64(term));
+out.i32(creditBytes).code(bottleneck).i64(lastRun).i64(lastTaken);
     }
 
     /** Puts itself in place of the blank header that a reply was begun with. */
@@ -43,5 +62,23 @@ public final class ReplyHeader {
     /** F7: the log is committed at least so far, and the reply shows nothing that is later. */
     public Milestone committed() {
         return committed;
+    }
+
+    /** A1: how much the session may have unanswered, in frames of the kind that this one answers. */
+    public int creditBytes() {
+        return creditBytes;
+    }
+
+    public Bottleneck bottleneck() {
+        return bottleneck;
+    }
+
+    public long lastRun() {
+        return lastRun;
+    }
+
+    /** The WRITE frames after {@link #lastRun} and up to this one are yet to be answered, and need not be sent again. */
+    public long lastTaken() {
+        return lastTaken;
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.common;
 
+import io.driftwood.wire.Demand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
@@ -24,10 +25,19 @@ public final class MessageEncoder {
         return frame(out, group, body);
     }
 
+    /** The same, for a frame of requests (A1). */
+    public Writer frame(int group, Demand demand, MessageBody body) {
+        return frame(out, group, demand, body);
+    }
+
     public Writer frame(Writer buffer, int group, MessageBody body) {
+        return frame(buffer, group, Demand.NONE, body);
+    }
+
+    private Writer frame(Writer buffer, int group, Demand demand, MessageBody body) {
         buffer.begin(body.type(), group);
         if (body.type().sender() == MessageType.Sender.PROGRAM)
-            header.having(seen.of(group)).write(buffer);
+            header.having(seen.of(group)).wanting(demand).write(buffer);
         body.write(buffer);
         return buffer;
     }

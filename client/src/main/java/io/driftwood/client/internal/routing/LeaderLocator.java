@@ -53,6 +53,7 @@ public final class LeaderLocator {
     private long quietSinceNs;
     private long nextSearchNs;
     private long term;
+    private long queueingNs;
     private long electionEndsNs;
     private int doubtedNode;
     private long waryUntilNs;
@@ -107,6 +108,7 @@ public final class LeaderLocator {
         // The slowest machine is then several times slower than usual, and every program would repeat itself to it.
         if (isCongested()) return Math.min(MAX_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs());
         long ownNs = Math.max(MIN_PATIENCE_NS, Math.min(MAX_PATIENCE_NS, 3 * roundTripNs()));
+ownNs = Math.max(ownNs, Math.min(MAX_CONGESTED_PATIENCE_NS, 3 * queueingNs));
         // Among many shards, most have few samples or none. A slow program would doubt them all, and search for each.
         return hasManyShards() ? Math.max(ownNs, USUAL_ROUND_TRIPS * all.roundTrip.usualNs()) : ownNs;
     }
@@ -133,7 +135,9 @@ public final class LeaderLocator {
         return roundTrip.usualNs();
     }
 
-    public void measured(long sampleNs) {
+    /** @param isQueueing the shard says that it has a queue, to which all its programs' searches would add (A5) */
+    public void measured(long sampleNs, boolean isQueueing) {
+        queueingNs = isQueueing ? sampleNs : 0;
 
         roundTrip.add(sampleNs, MAX_PATIENCE_NS);
         all.roundTrip.add(sampleNs, MAX_PATIENCE_NS);
@@ -233,7 +237,7 @@ public final class LeaderLocator {
         }
         long usualNs = Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
         nextSearchNs = nowNs + (hasWork && nowNs - electionEndsNs < 0 ? 0 : usualNs);
-        nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs() : 0);
+        nextSearchNs += crowdingNs() + Math.max(isCongested() ? roundTripNs() : 0, Math.min(queueingNs, MAX_PATIENCE_NS));
         Link leader = leader();
         if (leader != null) pinger.ping(leader);
         for (int node : routes.members(shard)) {

@@ -109,7 +109,6 @@ public final class Dispatcher implements OutcomeHandler {
         request.deadlineNs = deadlineNs;
         Invariants.check(request.hold == null, "R5: a request is submitted once");
         request.hold = listener.submitted(request);
-        sessions.backlog.requests++;
         return true;
     }
 
@@ -496,7 +495,6 @@ public final class Dispatcher implements OutcomeHandler {
     }
 
     private void end(Request request, boolean ran) {
-        if (!request.ended) sessions.backlog.requests--;
         request.ended = true;
         if (request.hold != null) request.hold.release();
         withdrawClaim(request);

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.rpc;
 
+import io.driftwood.wire.RequestKind;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
@@ -48,9 +49,6 @@ public abstract class Request {
     long startNs;
     /** When its latest try joined a session's queue. */
     long queuedNs;
-
-    /** When that try came to be under way, which is later if it was held back (A1). */
-    long admittedNs;
 
     long deadlineNs;
     int retries;
@@ -130,6 +128,13 @@ public abstract class Request {
     /** X5: whether others may be waiting for locks that it holds elsewhere. */
     public final boolean holdsOthersUp() {
         return !mayWait();
+    }
+
+    /** A1: a decision or an abort needs no credit, unless it must keep its place. Its prepares have paid, and others wait for it. */
+    final boolean endsLocks() {
+        if (sequencer != null || ops.length() == 0) return false;
+        int first = ops.array()[0] & 0xFF;
+        return first == RequestKind.DECIDE.code() || first == RequestKind.ABORT.code();
     }
 
     /** Whether its sender would rather make another plan than have it wait for room on that shard. */

@@ -20,11 +20,11 @@ public final class RequestFrame {
     @Nullable
     Link sentTo;
 
-    /** How many of its requests are {@link Request#isNewWork new work}. */
-    int newWork;
+    /** A1: the credit that it has taken. */
+    long costBytes;
 
-    /** For how long its first request had waited for room in a frame or on the link. */
-    long unsentNs;
+    /** The session's latest number when this was last sent. */
+    long sentAfter;
 
     long sentNs;
     public long firstSentNs;

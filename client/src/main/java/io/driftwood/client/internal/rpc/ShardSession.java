@@ -1,5 +1,8 @@
 package io.driftwood.client.internal.rpc;
 
+import io.driftwood.wire.Bottleneck;
+import java.util.EnumMap;
+import java.util.Map;
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.CallFailure;
@@ -39,18 +42,16 @@ import org.jspecify.annotations.Nullable;
  * WRITE.
  */
 public final class ShardSession implements LeaderLocator.Pinger {
-    private static final int FRAME_BYTES = 64 << 10;
-    private static final int FRAME_REQUESTS = FrameWindow.FRAME_REQUESTS;
-    private static final int READ_WINDOW = 24;
-    private static final int WRITE_WINDOW = 32;
     private static final int MAX_QUEUED = Limit.QUEUED_REQUESTS.max();
     private static final long MAX_QUEUED_BYTES = Limit.QUEUED_REQUEST_BYTES.max();
     private static final int MAX_LINK_BYTES = 2 << 20;
-    private static final long SLOW_WRITE_NS = 50 * MS;
-    private static final int PACED_WRITES = 8;
+    private static final long SLOW_NS = 20 * MS;
+    private static final int PACED_FRAMES = 8;
     private static final int PACED_TURNS = 16;
     private static final long STALL_NS = 500 * MS;
     private static final long GIVE_AWAY_NS = 600 * MS;
+
+    private static final CallFailure OVERLOADED_ELSEWHERE = new CallFailure(CallFailure.Kind.OVERLOADED, "this program has begun more transactions than another shard can finish in time");
 
     public final int shard;
     public final LeaderLocator locator;
@@ -67,17 +68,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final FenceNotice fence;
     private final ReadMessage read = new ReadMessage();
     private final WriteMessage write = new WriteMessage();
-    private final ArrayDeque<Request> reads = new ArrayDeque<>();
-    private final ArrayDeque<Request> immutableReads = new ArrayDeque<>();
-    private final ArrayDeque<Request> writes = new ArrayDeque<>();
-    private final AdmissionQueue admission;
-    private final CallFailure overloaded;
-    private long queuedBytes;
-    private final FrameWindow readWindow = new FrameWindow(READ_WINDOW);
-    private final FrameWindow writeWindow = new FrameWindow(WRITE_WINDOW);
-
-    private final AnswerProgress readProgress;
-    private final AnswerProgress writeProgress;
+    private final Lane reads;
+    private final Lane writes;
+    private final LossDetector losses;
+    private final Map<Bottleneck, CallFailure> overloads = new EnumMap<>(Bottleneck.class);
 
     /** Requests that wait elsewhere to be tried again, and count against this session's bound. */
     int parked;
@@ -94,7 +88,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private long lastNumber;
     private long lastWrite;
     private long nextDeadlineNs;
-    private int requestsPerFrame = FRAME_REQUESTS;
+    private int requestsPerFrame = Lane.FRAME_REQUESTS;
     private int redirects;
     private boolean gaveAway;
 
@@ -103,13 +97,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
         this.encoder = encoder;
         this.sessions = sessions;
         this.shard = shard;
-        admission = new AdmissionQueue(sessions.backlog, loop.now());
-        readProgress = new AnswerProgress(loop.now());
-        writeProgress = new AnswerProgress(loop.now());
-        overloaded = new CallFailure(
-                CallFailure.Kind.OVERLOADED,
-                "more is being asked of shard " + shard + " than it and this program can do in time");
+        reads = new Lane(false, loop.now());
+        writes = new Lane(true, loop.now());
         locator = locators.open(shard, this);
+        losses = new LossDetector(loop, locator);
         readQuorum = new ClientReadQuorum(loop, encoder, shard, locator, sessions::isSendingTo);
         fence = new FenceNotice(loop, encoder, sessions, shard, locator);
         addListener(fence);
@@ -135,31 +126,38 @@ public final class ShardSession implements LeaderLocator.Pinger {
     @Nullable
     CallFailure offer(Request request) {
         if (queued() + parked >= MAX_QUEUED) return refusal(Limit.QUEUED_REQUESTS);
-        if (queuedBytes > MAX_QUEUED_BYTES) return refusal(Limit.QUEUED_REQUEST_BYTES);
-        if (admission.refuses(request, loop.now())) return overloaded;
+        if (reads.queuedBytes() + writes.queuedBytes() > MAX_QUEUED_BYTES) return refusal(Limit.QUEUED_REQUEST_BYTES);
+        Lane lane = request.writes ? writes : reads;
+        if (request.isNewWork && sessions.shedder.refuses(request, lane, loop.now())) return overloaded(lane);
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
-        boolean waits = request.isNewWork && !admission.letsPass(underWay());
-        (waits ? admission.waiting : queueFor(request)).add(request);
-        queuedBytes += request.ops.length();
         request.queuedNs = loop.now();
-        request.admittedNs = loop.now();
+        if (!request.isNewWork || (lane.isOpen() && !yieldsToCommits(lane) && sessions.takeNewWork())) lane.add(request);
+        else lane.holdBack(request);
         wake();
         return null;
     }
 
+    /** A1: a transaction is let in at its first read. So while the shard has no credit for commits, few more may begin. */
+    private boolean yieldsToCommits(Lane lane) {
+        return lane == reads && writes.begunWaitNs(loop.now()) > 0;
+    }
+
     /** Takes a write out of the queue, and says whether it was there. */
     boolean withdraw(Request write) {
-        if (!writes.removeLastOccurrence(write)) return false;
-        queuedBytes -= write.ops.length();
-        return true;
+        return writes.withdraw(write);
+    }
+
+    /** Most of a flood is refused, so each message is made only once. */
+    private CallFailure overloaded(Lane lane) {
+        if (lane.newWorkWaitNs(loop.now()) == 0 && begunWaitNs() == 0) return OVERLOADED_ELSEWHERE;
+        return overloads.computeIfAbsent(
+                (yieldsToCommits(lane) ? writes : lane).bottleneck(),
+                limit -> new CallFailure(CallFailure.Kind.OVERLOADED,
+                        "more is being asked of shard " + shard + " than can be done in time. The limit is " + limit.description()));
     }
 
     private CallFailure refusal(Limit limit) {
         return CallFailure.refused("shard " + shard + ": " + limit.reached());
-    }
-
-    private ArrayDeque<Request> queueFor(Request request) {
-        return request.writes ? writes : request.expectsImmutable ? immutableReads : reads;
     }
 
     /** Every frame up to this one has been answered or given up. */
@@ -172,19 +170,27 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     public boolean hasUnansweredWrites() {
-        return writeWindow.frames() > 0;
+        return writes.frames() > 0;
     }
 
     public boolean hasQueuedWrites() {
-        return !writes.isEmpty();
+        return !writes.ready.isEmpty();
     }
 
     private int queued() {
-        return reads.size() + immutableReads.size() + writes.size() + admission.waiting.size();
+        return reads.queued() + writes.queued();
     }
 
-    private int underWay() {
-        return queued() - admission.waiting.size() + readWindow.requests() + writeWindow.requests();
+    int outstanding() {
+        return reads.outstanding() + writes.outstanding() + parked;
+    }
+
+    long newWorkWaitNs() {
+        return Math.max(reads.newWorkWaitNs(loop.now()), writes.newWorkWaitNs(loop.now()));
+    }
+
+    long begunWaitNs() {
+        return Math.max(reads.begunWaitNs(loop.now()), writes.begunWaitNs(loop.now()));
     }
 
     private boolean hasRequests() {
@@ -204,42 +210,32 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (fence.isOwed() && queued() > 0) fence.send(leader);
         if (fence.isOwed() || isPaced()) return;
         long before = lastNumber;
-        while ((!reads.isEmpty() || !immutableReads.isEmpty()) && hasRoomToRead(leader)) {
-            // Both kinds leave together, and so in one packet.
-            if (!reads.isEmpty()) send(pack(reads, false), leader);
-            if (!immutableReads.isEmpty() && hasRoom(leader)) send(pack(immutableReads, false), leader);
-        }
+        while (reads.canSend(reads.older()) && hasRoom(leader)) send(pack(reads, reads.older()), leader);
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
-        if (!writes.isEmpty() && !leader.isConnected()) locator.check();
-        else
-            while (!writes.isEmpty() && writeWindow.hasRoomFor(writes.size()) && hasRoom(leader))
-                send(pack(writes, true), leader);
+        if (writes.queued() > 0 && !leader.isConnected()) {
+            locator.check();
+        } else {
+            while (writes.canSend(writes.apart) && hasRoom(leader)) send(pack(writes, writes.apart), leader);
+            while (writes.canSend(writes.ready) && hasRoom(leader)) send(pack(writes, writes.ready), leader);
+        }
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
     }
 
     /**
-     * Writes to a slow disk would use up the window early in their round trip, and then even reads would wait for its end. So,
+     * On a slow way, small frames would use up the numbers early in a round trip, and all else would wait for its end. So,
      * as in TCP's pacing, frames are spread over it. An answer or a tick brings the next turn.
      */
     private boolean isPaced() {
-        long writeNs = writeProgress.roundTripNs;
-        if (writeNs < SLOW_WRITE_NS || writeNs < 8 * readProgress.roundTripNs || writeWindow.frames() < PACED_WRITES)
-            return false;
-        return loop.now() - frames.get(frames.size() - 1).firstSentNs < Math.min(writeNs, STALL_NS) / PACED_TURNS;
+        if (frames.size() < PACED_FRAMES) return false;
+        long roundTripNs = laneOf(frames.get(0)).roundTripNs();
+        return roundTripNs >= SLOW_NS
+                && loop.now() - frames.get(frames.size() - 1).firstSentNs < Math.min(roundTripNs, STALL_NS) / PACED_TURNS;
     }
 
     private void releaseNewWork(int share) {
-        int most = admission.mostThisTurn(share);
-        for (int left = most; left > 0; left--) {
-            Request next = admission.release(underWay(), loop.now());
-            if (next == null) return;
-            queueFor(next).add(next);
-        }
-        if (most == share) loop.after(0, this::wake);
-    }
-
-    private boolean hasRoomToRead(Link leader) {
-        return readWindow.hasRoomFor(reads.size() + immutableReads.size()) && hasRoom(leader);
+        int mostReads = !yieldsToCommits(reads) ? share : reads.isIdle() ? 1 : 0;
+        // Short of its share, it is waiting for credit, and an answer will bring the next turn.
+        if (Math.max(reads.release(mostReads), writes.release(share)) == share) loop.after(0, this::wake);
     }
 
     /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
@@ -249,27 +245,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
         return !tooFarAhead && leader.queuedBytes() < MAX_LINK_BYTES;
     }
 
-    private RequestFrame pack(ArrayDeque<Request> queue, boolean writing) {
-        int capacity = Math.min(queue.size(), FRAME_REQUESTS);
-        RequestFrame frame = new RequestFrame(++lastNumber, writing, queue == immutableReads, lastWrite, capacity);
-        frame.unsentNs = loop.now() - queue.element().admittedNs;
-        int bytes = 0;
-        do {
-            Request request = queue.remove();
-            Invariants.check(!request.sent, "R5: a request is in one unanswered frame at most");
-            request.sent = true;
-            if (request.isNewWork) frame.newWork++;
-            request.isNewWork = false;
-            frame.requests.add(request);
-            bytes += request.ops.length();
-        } while (!queue.isEmpty()
-                && frame.requests.size() < requestsPerFrame
-                && bytes + queue.element().ops.length() <= FRAME_BYTES);
-        queuedBytes -= bytes;
+    private RequestFrame pack(Lane lane, ArrayDeque<Request> queue) {
+        RequestFrame frame = lane.pack(queue, ++lastNumber, lastWrite, requestsPerFrame, loop.now());
         frames.add(frame);
-        sessions.inFlight.sent(frame.requests.size());
-        (writing ? writeWindow : readWindow).sent(frame);
-        if (writing) lastWrite = frame.number;
+        sessions.inFlight.sent(frame.size());
+        if (frame.writes) lastWrite = frame.number;
         return frame;
     }
 
@@ -277,10 +257,12 @@ public final class ShardSession implements LeaderLocator.Pinger {
         MessageBody head = frame.writes
                 ? write.set(frame.number, resolved(), frame.previous)
                 : read.set(frame.number, resolved()).as(readType(frame, to));
-        Writer out = encoder.frame(shard, head);
+        Writer out = encoder.frame(shard, laneOf(frame).demand(), head);
         for (int i = 0; i < frame.requests.size(); i++) RequestList.add(out, frame.requests.get(i).ops);
         to.send(out);
+        if (frame.sendings>0 && Boolean.getBoolean("dbg")) System.out.println(">> RESEND "+(frame.sentTo!=to)+" "+(frame.provisional!=null)+" "+reads.bottleneck()); //DBG
         frame.sentTo = to;
+frame.sentAfter = lastNumber;
         frame.sentNs = loop.now();
         if (frame.sendings++ == 0) frame.firstSentNs = frame.sentNs;
         locator.expect();
@@ -307,31 +289,41 @@ public final class ShardSession implements LeaderLocator.Pinger {
             if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
                     || leader.queuedBytes() < MAX_LINK_BYTES
-                            && progressOf(frame).isLost(frame, locator);
+                            && losses.isOverdue(frame, laneOf(frame)) && losses.isMissing(frame);
             // No follower has confirmed the term, so the leader must have itself confirmed.
-            lost |= frame.provisional != null && frame.sendings == 1 && readQuorum.isLate(frame.sentNs);
+            lost |= frame.provisional != null && frame.sendings == 1 && isCheckOverdue(frame);
             // A shard drops a WRITE that comes before the one that it follows.
             if (lost || gap && frame.writes) send(frame, leader);
+            else if (losses.takePing(frame, laneOf(frame))) ping(leader);
             gap |= lost && frame.writes;
         }
         for (SessionListener listener : listeners) listener.resend(leader);
     }
 
+    /** A5: if the leader's answer stood in a queue, the follower's probably does too. */
+    private boolean isCheckOverdue(RequestFrame frame) {
+        if (reads.bottleneck() != Bottleneck.NONE) return locator.isLost(frame.sentNs, 1);
+        long tookNs = frame.answeredNs - frame.sentNs;
+        return readQuorum.isLate(frame.sentNs) && (tookNs < SLOW_NS || loop.now() - frame.answeredNs > tookNs);
+    }
+
     /** @param in at the outcomes */
-    public void replied(Link from, ReplyMessage reply, Reader in) {
+    public void replied(Link from, ReplyHeader header, ReplyMessage reply, Reader in) {
         RequestFrame frame = find(reply.number());
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
-            measure(frame);
+            measure(frame, header, in);
             // T2: writes are settled in the order that they ran, or a later take could hand over its message first.
             if (frame.writes && frame != firstWrite())
                 frame.earlyReply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             else settle(frame, in);
             for (RequestFrame next = firstWrite(); next != null && next.earlyReply != null; next = firstWrite())
                 settle(next, Reader.of(next.earlyReply));
-        } else {
-            admission.pingAnswered(reply.number(), loop.now());
+        } else if (reply.number() <= lastNumber) {
+            losses.replied(reply.number(), in.hasMore(), header);
+RequestFrame oldest = firstWrite();
+if (oldest != null && losses.isQueued(oldest)) writes.takesAtLeast(loop.now() - oldest.sentNs);
         }
         heard(from);
     }
@@ -341,7 +333,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         RequestFrame frame = find(reply.number());
         if (frame != null && !frame.writes) {
             checkReply(in, frame.requests.size());
-            measure(frame);
+            measure(frame, header, in);
             readQuorum.claimed(claim);
             if (readQuorum.confirm(frame.number, claim)) settle(frame, in);
             else awaitQuorum(frame, new RequestFrame.Provisional(claim, Reader.of(in.rest())));
@@ -380,15 +372,16 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
     }
 
-    private void measure(RequestFrame frame) {
+    private void measure(RequestFrame frame, ReplyHeader header, Reader outcomes) {
         frame.answeredNs = loop.now();
-        progressOf(frame).answered(frame, loop.now());
+        laneOf(frame).answered(frame, header, outcomes.remaining(), loop.now());
+        losses.replied(frame.number, frame.writes, header);
         if (frame.sendings != 1) return; // Karn's algorithm: the reply may be to any of the sendings.
-        locator.measured(loop.now() - frame.sentNs);
+        locator.measured(loop.now() - frame.sentNs, header.bottleneck() != Bottleneck.NONE);
     }
 
-    private AnswerProgress progressOf(RequestFrame frame) {
-        return frame.writes ? writeProgress : readProgress;
+    private Lane laneOf(RequestFrame frame) {
+        return frame.writes ? writes : reads;
     }
 
     private @Nullable RequestFrame find(long number) {
@@ -408,7 +401,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void settle(RequestFrame frame, Reader in) {
         remove(frame);
-        admission.answered(frame, underWay(), hasUnansweredWrites(), loop.now());
         for (SessionListener listener : listeners) listener.beginReply(frame);
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {
@@ -425,14 +417,15 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         // Large objects fill a reply early, so send about as many requests at a time as fit.
         boolean crowded = served > 0 && served < frame.requests.size();
-        requestsPerFrame = crowded ? served : Math.min(FRAME_REQUESTS, requestsPerFrame + served);
+        requestsPerFrame = crowded ? served : Math.min(Lane.FRAME_REQUESTS, requestsPerFrame + served);
         for (SessionListener listener : listeners) listener.resolved(frame);
     }
 
     private void remove(RequestFrame frame) {
         Invariants.check(frames.remove(frame), "R5: a frame is resolved once");
+        sessions.shedder.resolved(frame.size());
         sessions.inFlight.resolved(frame.requests.size());
-        (frame.writes ? writeWindow : readWindow).resolved(frame);
+        laneOf(frame).resolved(frame);
     }
 
     public void fenced(Link from) {
@@ -491,10 +484,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
     boolean tick() {
         redirects = 0;
         locator.tick(hasRequests() || anyListener(SessionListener::hasWork));
-        if (isStalled()) admission.stalled(loop.now());
+        noteStalls();
         if (!locator.isSilent()) {
             resend();
-            pingForAdmission();
             if (queued() > 0) sessions.flushSoon(this);
         } else if (!gaveAway && locator.silentNs() > GIVE_AWAY_NS) {
             gaveAway = true;
@@ -505,22 +497,16 @@ public final class ShardSession implements LeaderLocator.Pinger {
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
     }
 
-    private void pingForAdmission() {
-        Link leader = locator.leader();
-        if (leader == null || !admission.wantsPing(underWay())) return;
-        ping(leader);
-        admission.pinged(lastNumber, loop.now());
-    }
-
-    /** After a tick: see {@link AdmissionQueue#review}. */
-    long reviewAdmission() {
-        return admission.review(underWay(), loop.now());
-    }
-
-    private boolean isStalled() {
-        if (fence.isStuck(loop.now() - STALL_NS)) return true;
-        RequestFrame write = firstWrite();
-        return locator.silentNs() > STALL_NS || write != null && writeProgress.isStuck(write, loop.now() - STALL_NS);
+    private void noteStalls() {
+        boolean isStopped = fence.isStuck(loop.now() - STALL_NS) || locator.silentNs() > STALL_NS;
+        RequestFrame oldest = frames.isEmpty() ? null : frames.get(0);
+        if (oldest != null) {
+            long quietNs = Math.min(loop.now() - oldest.firstSentNs, loop.now() - laneOf(oldest).answeredNs());
+            isStopped |= quietNs > STALL_NS + 2 * laneOf(oldest).roundTripNs();
+        }
+        if (!isStopped) return;
+        reads.stalled(loop.now());
+        writes.stalled(loop.now());
     }
 
     void checkDeadlines() {
@@ -571,13 +557,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private List<Request> takeQueued(Predicate<Request> which) {
         List<Request> taken = new ArrayList<>();
-        for (var queue : List.of(reads, immutableReads, writes, admission.waiting)) {
-            for (int left = queue.size(); left > 0; left--) {
-                Request request = queue.remove();
-                (which.test(request) ? taken : queue).add(request);
-            }
-        }
-        for (Request request : taken) queuedBytes -= request.ops.length();
+        reads.moveTo(taken, which);
+        writes.moveTo(taken, which);
         return taken;
     }
 

@@ -23,6 +23,17 @@ public final class ShardSessions {
     private static final long TICK_NS = 10 * MS;
     private static final long LONG_TURN_NS = 30 * MS;
 
+    /**
+     * A1: the most new work that a turn begins. Otherwise a loop that can't keep up makes each turn longer than the last, and
+     * what is under way outgrows the processor's cache.
+     */
+    private static final int MAX_NEW_WORK_A_TURN = 512;
+
+    /** That is halved, down to this, after each turn that has taken so long. */
+    private static final int MIN_NEW_WORK_A_TURN = 8;
+
+    private static final long FULL_TURN_NS = 15 * MS;
+
     /** Two nodes taken for one cost only a packet. */
     private static final int NODE_MASK = 4095;
 
@@ -50,16 +61,20 @@ public final class ShardSessions {
     public final RollCall rollCall;
 
     final RequestsInFlight inFlight = new RequestsInFlight();
-    final Backlog backlog;
+    final LoadShedder shedder;
+
+    private int newWorkThisTurn;
+    private int newWorkATurn = MAX_NEW_WORK_A_TURN;
+    private long turnBeganNs;
 
     /** For one request's part of a reply. */
     final Reader result = new Reader();
 
     public ShardSessions(ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators) {
         this.loop = loop;
-        backlog = new Backlog(loop.now());
         this.encoder = encoder;
         this.locators = locators;
+        shedder = new LoadShedder(loop.now());
         shortages = new KnownShortages(loop);
         rollCall = new RollCall(loop, this, encoder.seen);
     }
@@ -116,6 +131,11 @@ public final class ShardSessions {
         return inFlight.isBusy();
     }
 
+    /** Counts a piece of new work, and says whether this turn has time for it. */
+    boolean takeNewWork() {
+        return newWorkThisTurn++ < newWorkATurn;
+    }
+
     void flushSoon(ShardSession session) {
         if (session.ready) return;
         session.ready = true;
@@ -128,17 +148,18 @@ public final class ShardSessions {
     }
 
     public void flush() {
+        if (loop.now() - turnBeganNs > FULL_TURN_NS) newWorkATurn = Math.max(MIN_NEW_WORK_A_TURN, newWorkATurn / 2);
         inTurn = false;
         if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
         destinations.clear();
         for (int i = 0; i < ready.size(); i++)
             destinations.set(ready.get(i).locator.leaderNode() & NODE_MASK);
-        int newWorkEach = 1 + Backlog.MAX_NEW_WORK_A_TURN / Math.max(1, ready.size());
+        int newWorkEach = 1 + newWorkATurn / Math.max(1, ready.size());
         for (int i = 0; i < ready.size(); i++) {
             ready.get(i).ready = false;
             ready.get(i).flush(newWorkEach);
         }
-        backlog.newWorkThisTurn = 0;
+        newWorkThisTurn = 0;
         ready.clear();
     }
 
@@ -177,7 +198,7 @@ public final class ShardSessions {
      */
     public void midTurn() {
         loop.readClock();
-        if (!inTurn) lookedNs = loop.now();
+        if (!inTurn) turnBeganNs = lookedNs = loop.now();
         inTurn = true;
         if (loop.now() - lookedNs < LONG_TURN_NS) return;
         for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();
@@ -186,17 +207,22 @@ public final class ShardSessions {
     }
 
     private void tick() {
+        newWorkATurn = Math.min(MAX_NEW_WORK_A_TURN, newWorkATurn + newWorkATurn / 8);
         int kept = 0;
-        long crowdedOutNs = 0;
+        int requests = 0;
+        long newWorkWaitNs = 0;
+        long begunWaitNs = 0;
         for (int i = 0; i < watched.size(); i++) {
             midTurn();
             ShardSession session = watched.get(i);
             session.watched = session.tick();
-            crowdedOutNs = Math.max(crowdedOutNs, session.reviewAdmission());
+            requests += session.outstanding();
+            newWorkWaitNs = Math.max(newWorkWaitNs, session.newWorkWaitNs());
+            begunWaitNs = Math.max(begunWaitNs, session.begunWaitNs());
             if (session.watched) watched.set(kept++, session);
         }
         watched.subList(kept, watched.size()).clear();
-        backlog.crowdedOutNs = crowdedOutNs;
+        shedder.review(requests, newWorkWaitNs, begunWaitNs, loop.now());
         ticking = kept > 0;
         if (ticking) loop.after(TICK_NS, this::tick);
     }

@@ -1,0 +1,126 @@
+package io.driftwood.client.internal.rpc;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+/**
+ * A2 and A3: when new work is refused, rather than left to wait for credit. The shards keep their own queues short, so any excess
+ * gathers in the program, which has only to look at how long it waits there. A call is refused as it comes, or not at all.
+ *
+ * <pre>
+ * FLOWING --- work waits ---> QUEUEING --- the backlog has doubled, and the wait is long ---> SHEDDING
+ *    ^------- none does ---------'------------------- nothing is refused ------------------------'
+ * </pre>
+ */
+final class LoadShedder {
+    private static final long QUEUE_NS = 20 * MS;
+
+    /** What comes within this time of a queue's beginning is a burst. */
+    private static final long BURST_NS = 500 * MS;
+
+    /** No queue is taken for an overload before it has stood for so long. */
+    private static final long PATIENCE_NS = 400 * MS;
+
+    /** An overload is over when nothing has been refused for so long. */
+    private static final long CALM_NS = 2000 * MS;
+
+    /** New work may wait for one part in so many of its time: in a queue that has grown, and while shedding. */
+    private static final int GROWN_PARTS = 10;
+
+    private static final int SHEDDING_PARTS = 50;
+
+    /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
+    private static final long MIN_HOPELESS_NS = 1000 * MS;
+
+    private enum State {
+        FLOWING,
+        QUEUEING,
+        SHEDDING
+    }
+
+    private State state = State.FLOWING;
+
+    /** When it was last seen to flow, or the queue began, or a call was last refused. */
+    private long sinceNs;
+
+    // The most that there were in the first half of its patience, and during the burst.
+    private int firstRequests;
+    private int burstRequests;
+
+    private int requests;
+    private long begunWaitNs;
+
+    /** Since {@link #sinceNs}. */
+    private long resolved;
+
+    private double flowingRate;
+
+    LoadShedder(long nowNs) {
+        sinceNs = nowNs;
+    }
+
+    void resolved(int count) {
+        resolved += count;
+    }
+
+    /**
+     * At each tick, with what all sessions have together.
+     *
+     * @param begunWaitNs the longest wait of a commit or a later read. It may have begun at any shard, so it counts at all
+     */
+    void review(int requests, long newWorkWaitNs, long begunWaitNs, long nowNs) {
+        this.requests = requests;
+        this.begunWaitNs = begunWaitNs;
+        if (isShedding(nowNs)) return;
+        if (Math.max(newWorkWaitNs, begunWaitNs) < QUEUE_NS) {
+            if (state == State.FLOWING) flowingRate = (flowingRate * PATIENCE_NS + resolved) / (PATIENCE_NS + nowNs - sinceNs);
+            enter(State.FLOWING, nowNs);
+        } else if (state != State.QUEUEING) {
+            enter(State.QUEUEING, nowNs);
+            burstRequests = requests;
+            firstRequests = requests;
+        } else if (nowNs - sinceNs < BURST_NS) {
+            burstRequests = Math.max(burstRequests, requests);
+            if (nowNs - sinceNs < PATIENCE_NS / 2) firstRequests = burstRequests;
+        }
+    }
+
+    /** Whether to refuse new work that would join the lane. */
+    boolean refuses(Request request, Lane lane, long nowNs) {
+        if (state == State.FLOWING) return false;
+        if (!isTooLong(lane, request.deadlineNs - nowNs, nowNs)) return false;
+        enter(State.SHEDDING, nowNs);
+        return true;
+    }
+
+    private void enter(State next, long nowNs) {
+        state = next;
+        sinceNs = nowNs;
+        resolved = 0;
+    }
+
+    private boolean isTooLong(Lane lane, long timeLeftNs, long nowNs) {
+        long waitedNs = Math.max(lane.newWorkWaitNs(nowNs), begunWaitNs);
+        if (waitedNs < QUEUE_NS) return false;
+        // Behind the oldest there may be several times as much as has gone meanwhile.
+        long expectedNs = Math.max(waitedNs, lane.drainNs());
+        // Credit comes with replies, so on a slow way even a short queue waits for a good part of a round trip.
+        if (isShedding(nowNs)) return expectedNs > Math.max(lane.roundTripNs() / 2, timeLeftNs / SHEDDING_PARTS);
+        // Deadlines cap a backlog, so one that began long could never double.
+        if (waitedNs > Math.max(MIN_HOPELESS_NS, timeLeftNs / 4 * 3)) return true;
+        // Callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it.
+        if (state != State.QUEUEING || nowNs - sinceNs < PATIENCE_NS) return false;
+        if (requests > 2 * burstRequests && waitedNs > timeLeftNs / GROWN_PARTS) return true;
+        // A steep overload can't be given so long, or what it let in meanwhile would reach its deadline.
+        return 2 * requests > 3 * firstRequests
+                && (3.0 * requests > bestRate(nowNs) * timeLeftNs || 2 * expectedNs > timeLeftNs);
+    }
+
+    /** Requests in a nanosecond, since the queue began or before. A way that has just become slow does less for a moment. */
+    private double bestRate(long nowNs) {
+        return Math.max(flowingRate, (double) resolved / (nowNs - sinceNs));
+    }
+
+    private boolean isShedding(long nowNs) {
+        return state == State.SHEDDING && nowNs - sinceNs < CALM_NS;
+    }
+}

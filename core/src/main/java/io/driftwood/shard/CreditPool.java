@@ -1,0 +1,280 @@
+package io.driftwood.shard;
+
+import org.jspecify.annotations.Nullable;
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.wire.Bottleneck;
+import io.driftwood.wire.Demand;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A1: how much a shard's sessions may have unanswered, together and each. A leader has one pool for reads and one for writes, so
+ * that a stuck log holds up no read.
+ *
+ * <ol>
+ *   <li>Sessions report their round trips, which take in every queue on the way: links, loops, disks and followers. Their mean
+ *       is taken over a <em>round</em>. The <em>target</em> is twice the least mean that there has been, and 25 ms.
+ *   <li>While round trips take under half of that, there is no queue. The pool then holds as much as has been answered in the last
+ *       target's time, which by Little's law is several times what is in flight, and an allowance for a burst to begin with.
+ *   <li>Otherwise it holds a window. After a round in which some session was short of credit, that grows if round trips were
+ *       under a <em>ceiling</em> a little above the target, and shrinks if they were over it.
+ *   <li>A shorter queue means shorter round trips. So if half as much is in flight and they are no shorter, the way itself has
+ *       become slow, and the target is raised. No one session could tell this, since its own part is too small.
+ *   <li>The leader times the requests that it runs, and the pool never holds more than it could run in twice the target.
+ *   <li>The pool is shared by max-min fairness. A <em>light</em> session gets what it wants and some room to grow, and the
+ *       <em>heavy</em> ones divide the rest equally.
+ * </ol>
+ *
+ * <p>Only speed depends on this. A program that ignores its credit meets the node's memory budget (M1).
+ */
+final class CreditPool {
+    private static final long MS = 1_000_000;
+    private static final long QUEUE_NS = 25 * MS;
+    private static final long MAX_TARGET_NS = 1000 * MS;
+    private static final long MIN_ROUND_NS = 50 * MS;
+
+    /** A session that has been silent for so long, and for two round trips, has no share. */
+    private static final long IDLE_NS = 1000 * MS;
+
+    private static final int BURST_BYTES = 128 << 10;
+    private static final int STEP_BYTES = 2 << 10;
+
+    /** How much a round counts for in the usual rate. Behind a queue frames come in lumps, and a lump is not a high rate. */
+    private static final double RATE_GAIN = 0.35;
+
+    /** So many quick round trips end a round at once, so that a stall is not followed by a round of short credit. */
+    private static final int QUICK_ROUND_TRIPS = 4;
+
+    /** Less than may wait for the log, so that nothing within its credit is dropped. */
+    private static final int MAX_BYTES = 6 << 20;
+
+    /** While there is no queue, each session may send a few requests at once, however many sessions there are. */
+    private static final int MIN_CALM_BYTES = 4 << 10;
+
+    private final List<Share> shares = new ArrayList<>();
+    private long lightBytes;
+    private int heavyCount;
+
+    private double answeredBytes;
+    private long updatedNs;
+    private int framesInside;
+    private Round round;
+
+    private long targetNs = QUEUE_NS;
+    private double usualBytesPerNs;
+
+    /** The usual rate when there was last no queue, and enough credit. */
+    private double calmBytesPerNs;
+
+    private double windowBytes;
+    private @Nullable Plateau plateau;
+
+    // Of the latest round. The first is 0 until there has been one.
+    private long roundTripNs;
+    private double bytesPerWorkNs = Double.MAX_VALUE;
+    private double runnableBytes = MAX_BYTES;
+    private Bottleneck bottleneck = Bottleneck.NONE;
+
+    /** Rounds in a row that were over the ceiling and about equally long, and how much was in flight in the first two. */
+    private record Plateau(long roundTripNs, int rounds, double inFlightBytes) {
+        boolean includes(long nextNs) {
+            return nextNs > 0.8 * roundTripNs && 0.7 * nextNs < roundTripNs;
+        }
+
+        Plateau with(double nextBytes) {
+            return new Plateau(roundTripNs, rounds + 1, rounds == 1 ? (inFlightBytes + nextBytes) / 2 : inFlightBytes);
+        }
+    }
+
+    /** One session's part. */
+    static final class Share {
+        private long wantedBytes;
+        private long heardNs;
+        private boolean isHeavy;
+        private boolean isListed;
+    }
+
+    /** What is measured over a round trip, or 50 ms if that is longer. */
+    private static final class Round {
+        final long startNs;
+        long roundTripsNs;
+        int roundTrips;
+        long answeredBytes;
+        int frames;
+        long insideNs;
+        long workNs;
+        boolean wasShort;
+
+        Round(long startNs) {
+            this.startNs = startNs;
+        }
+
+        long meanNs() {
+            return roundTripsNs / roundTrips;
+        }
+    }
+
+    CreditPool(long nowNs) {
+        updatedNs = nowNs;
+        round = new Round(nowNs);
+    }
+
+    void asked(Share share, Demand demand, long nowNs) {
+        advance(nowNs);
+        if (demand.roundTripUs() > 0) {
+            // One program that was paused, or that lies, must not pass for a queue.
+            round.roundTripsNs += Math.min(1000L * demand.roundTripUs(), 16 * targetNs);
+            round.roundTrips++;
+        }
+        if (!share.isListed) shares.add(share);
+        share.isListed = true;
+        share.heardNs = nowNs;
+        want(share, demand.wantedBytes());
+        if (isRoundOver(nowNs)) endRound(nowNs);
+    }
+
+    /** A frame has begun to wait on this node, or with -1 has stopped. */
+    void countInside(int frames, long nowNs) {
+        advance(nowNs);
+        framesInside += frames;
+    }
+
+    /** A frame took so long to run and to answer. */
+    void worked(long ns) {
+        round.workNs += ns;
+    }
+
+    /** A frame of this cost is about to be answered. */
+    void answered(Share share, long costBytes, long nowNs) {
+        advance(nowNs);
+        answeredBytes += costBytes;
+        round.answeredBytes += costBytes;
+        round.frames++;
+        want(share, share.wantedBytes - costBytes);
+    }
+
+    int grant(Share share) {
+        long bytes = share.isHeavy
+                ? level(lightBytes, heavyCount)
+                : Math.min(share.wantedBytes + evenBytes(), level(lightBytes - share.wantedBytes, heavyCount + 1));
+        double calmBytes = Math.min(MIN_CALM_BYTES, 2 * runnableBytes / Math.max(1, shares.size()));
+        return (int) Math.max(1 + bytes, isQueueing(roundTripNs) ? 0 : calmBytes);
+    }
+
+    Bottleneck bottleneck() {
+        return bottleneck;
+    }
+
+    /** A session is classed anew whenever it is heard or answered. That converges on the fair shares (Charny, Clark and Jain). */
+    private void want(Share share, long bytes) {
+        if (share.isHeavy) heavyCount--;
+        else lightBytes -= share.wantedBytes;
+        check(heavyCount >= 0 && lightBytes >= 0, "A1: each session is counted once");
+        share.wantedBytes = Math.max(0, bytes);
+        share.isHeavy = bytes > level(lightBytes, heavyCount + 1);
+        if (share.isHeavy) heavyCount++;
+        else lightBytes += share.wantedBytes;
+        round.wasShort |= share.isHeavy;
+    }
+
+    /** What each of so many heavy sessions gets, beside light ones that want so much. */
+    private long level(long takenBytes, int heavy) {
+        return Math.max((totalBytes() - takenBytes) / heavy, evenBytes());
+    }
+
+    private long evenBytes() {
+        return totalBytes() / Math.max(1, shares.size());
+    }
+
+    private long totalBytes() {
+        return (long) Math.min(runnableBytes, isQueueing(roundTripNs) ? windowBytes : answeredBytes + BURST_BYTES);
+    }
+
+    private boolean isQueueing(long meanNs) {
+        return 2 * meanNs > targetNs;
+    }
+
+    private void advance(long nowNs) {
+        long gapNs = nowNs - updatedNs;
+        updatedNs = nowNs;
+        answeredBytes *= (double) targetNs / (targetNs + gapNs);
+        round.insideNs += framesInside * gapNs;
+    }
+
+    private boolean isRoundOver(long nowNs) {
+        if (round.roundTrips == 0) return false;
+        if (nowNs - round.startNs >= Math.max(MIN_ROUND_NS, roundTripNs)) return true;
+        return isQueueing(roundTripNs) && round.roundTrips >= QUICK_ROUND_TRIPS && 2 * round.meanNs() < QUEUE_NS;
+    }
+
+    private void endRound(long nowNs) {
+        Round ended = round;
+        round = new Round(nowNs);
+        long lengthNs = Math.max(1, nowNs - ended.startNs);
+        double bytesPerNs = (double) ended.answeredBytes / lengthNs;
+        usualBytesPerNs += RATE_GAIN * Math.min(1, (double) lengthNs / MIN_ROUND_NS) * (bytesPerNs - usualBytesPerNs);
+        if (!isQueueing(roundTripNs)) windowBytes = usualBytesPerNs * targetNs + BURST_BYTES;
+        targetNs = Math.min(2 * ended.meanNs() + QUEUE_NS, roundTripNs == 0 ? MAX_TARGET_NS : targetNs);
+        roundTripNs = ended.meanNs();
+
+        // A node has three members for each that it leads, so this much work for one of them fills most of its loop.
+        boolean isLoopFull = 4 * ended.workNs > lengthNs;
+        if (ended.frames > 0) noteWork((double) ended.answeredBytes / Math.max(1, ended.workNs), isLoopFull);
+        if (!isQueueing(roundTripNs) || !ended.wasShort) bottleneck = Bottleneck.NONE;
+        else if (isLoopFull) bottleneck = Bottleneck.LOOP;
+        else bottleneck = 2 * ended.insideNs > ended.frames * roundTripNs ? Bottleneck.LOG : Bottleneck.NETWORK;
+
+        if (!ended.wasShort && !isQueueing(roundTripNs)) calmBytesPerNs += (usualBytesPerNs - calmBytesPerNs) / 8;
+        if (ended.wasShort) resize(isLoopFull);
+        else plateau = null;
+        if (Boolean.getBoolean("dbg") && roundTripNs > 12*MS) System.out.printf(">> %s %x t=%d len=%d R=%d n=%d T=%d rate=%.0fKB/s tot=%d heavy=%d%n", "LOG", hashCode()&255, nowNs/MS%100000, lengthNs/MS, roundTripNs/MS, ended.roundTrips, targetNs/MS, bytesPerNs*1e6, totalBytes(), heavyCount); //DBG
+        dropIdleShares(nowNs);
+    }
+
+    /** A loop that is not full goes by the quicker of two rounds, since it may have lost its processor in one. */
+    private void noteWork(double nextBytesPerWorkNs, boolean isLoopFull) {
+        double speed = isLoopFull ? nextBytesPerWorkNs : Math.max(bytesPerWorkNs, nextBytesPerWorkNs);
+        runnableBytes = Math.clamp(speed * ceilingNs(), STEP_BYTES, MAX_BYTES);
+        bytesPerWorkNs = nextBytesPerWorkNs;
+    }
+
+    private double ceilingNs() {
+        return 1.25 * targetNs + 2 * QUEUE_NS;
+    }
+
+    private void resize(boolean isLoopFull) {
+double inFlightBytes = usualBytesPerNs * roundTripNs;
+        if (roundTripNs <= ceilingNs() || isLoopFull) {
+            // A queue has given way, so a target that was raised by mistake can come down.
+            if (plateau != null) targetNs = Math.max(QUEUE_NS, targetNs - targetNs / 32);
+            plateau = null;
+        } else if (usualBytesPerNs < 0.8 * calmBytesPerNs) {
+            // Less is done than before, so it is not that more is asked. This is taken on trust once, and must then be proved.
+            acceptSlowWay(calmBytesPerNs);
+        } else if (plateau == null || !plateau.includes(roundTripNs)) {
+            plateau = new Plateau(roundTripNs, 1, inFlightBytes);
+        } else if (plateau.rounds() < 2 || 1.5 * inFlightBytes > plateau.inFlightBytes()) {
+            plateau = plateau.with(inFlightBytes);
+        } else {
+            acceptSlowWay(plateau.inFlightBytes() / roundTripNs);
+        }
+        // The constant favours the smaller of the pools that have a link or a disk in common.
+        windowBytes = Math.max(windowBytes / 2, usualBytesPerNs * ceilingNs() + STEP_BYTES);
+    }
+
+    private void acceptSlowWay(double bytesPerNs) {
+        targetNs = Math.min(roundTripNs + roundTripNs / 4, MAX_TARGET_NS);
+        usualBytesPerNs = bytesPerNs;
+        calmBytesPerNs = 0;
+        plateau = null;
+    }
+
+    private void dropIdleShares(long nowNs) {
+        for (Share share : shares) {
+            share.isListed = nowNs - share.heardNs < IDLE_NS + 2 * roundTripNs;
+            if (!share.isListed) want(share, 0);
+        }
+        shares.removeIf(share -> !share.isListed);
+    }
+}

@@ -1,0 +1,53 @@
+package io.driftwood.simulator.timing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.simulator.timing.FloodedCluster.Ended;
+import io.driftwood.simulator.timing.FloodedCluster.Scarcity;
+import io.driftwood.testing.Slow;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Promise 20, whatever is full, and however many programs fill it. */
+@Slow
+class CreditTest {
+    /** {@code -Doverload.seeds=10} runs each with ten seeds. */
+    static List<Arguments> floods() {
+        List<Arguments> floods = new ArrayList<>();
+        for (long seed = 1; seed <= Integer.getInteger("overload.seeds", 1); seed++)
+            for (Scarcity scarcity : Scarcity.values())
+                for (int programs : new int[] {1, 24, 120})
+                    for (int load : new int[] {2, 5}) floods.add(Arguments.of(scarcity, programs, load, seed));
+        return floods;
+    }
+
+    @ParameterizedTest(name = "{0}: {1} programs offer {2} times the capacity, seed {3}")
+    @MethodSource("floods")
+    void theCapacityIsSharedAndTheRestRefusedAtOnce(Scarcity scarcity, int programs, int load, long seed) {
+        try (var cluster = new FloodedCluster(scarcity, programs, seed)) {
+            Ended before = cluster.offer(0.4, 2);
+            List<Long> terms = cluster.terms();
+            Ended onset = cluster.offer(load, 5);
+            Ended flood = cluster.offer(load, 5);
+            Ended passing = cluster.offer(0.4, 5);
+            Ended after = cluster.offer(0.4, 2);
+            List<Ended> all = List.of(before, onset, flood, passing, after);
+            System.out.println(">> " + scarcity + " " + programs + " x" + load + " " + terms.equals(cluster.terms()) + " " + onset + " | " + flood); //DBG
+
+            assertEquals(terms, cluster.terms());
+            for (Ended ended : all) assertEquals(0, ended.times.failed(), all::toString);
+            for (Ended ended : List.of(onset, flood)) {
+                assertTrue(ended.times.done() >= 0.8 * 5 * scarcity.callsPerSecond, all::toString);
+                assertTrue(ended.times.refused() > 0 && ended.times.refusedMs(99) < 5, all::toString);
+            }
+            assertTrue(flood.leastDone() >= 0.7 * flood.times.done() / programs, all::toString);
+            assertTrue(flood.times.doneMs(99) < 1500, all::toString);
+            assertEquals(0, before.times.refused() + after.times.refused(), all::toString);
+            assertTrue(after.times.doneMs(99) < 2 * before.times.doneMs(99), all::toString);
+        }
+    }
+}
