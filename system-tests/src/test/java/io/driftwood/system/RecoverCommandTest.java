@@ -72,10 +72,12 @@ class RecoverCommandTest {
         var driftwood = new Commands(directory);
         try (LocalCluster cluster = start(directory);
                 var counters = new Counters(cluster)) {
-            List<CompletableFuture<Void>> stops = new ArrayList<>();
-            for (int number : List.of(1, 2, 3))
-                stops.add(CompletableFuture.runAsync(() -> cluster.stop(number), Thread::startVirtualThread));
-            stops.forEach(CompletableFuture::join);
+            // Node 3 is paused meanwhile, so that no majority is left to drop a stopped member from its groups (R9).
+            cluster.stop(1);
+            cluster.pause(3);
+            cluster.stop(2);
+            cluster.resume(3);
+            cluster.stop(3);
             cluster.start(1);
             cluster.start(2);
             cluster.addNode();
