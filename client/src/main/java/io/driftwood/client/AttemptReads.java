@@ -6,6 +6,7 @@ import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.Readings;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +38,14 @@ final class AttemptReads extends Readings<View> {
         owner.engine.checkOwns(object);
         PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs.getAsLong());
         return start(read, this::noteAll, tree -> tree);
+    }
+
+    /** The caller has checked the handle. */
+    CompletableFuture<View> read(Ref object, SomeFields fields) {
+        PathRead read = new PathRead(owner, object, fields, deadlineNs.getAsLong());
+        Consumer<@Nullable View> note =
+                view -> fields.forEachGuard(Objects.requireNonNull(view), guard -> add(guard, read.firstReply));
+        return start(read, note, view -> view);
     }
 
     /** The caller has checked the handle. */

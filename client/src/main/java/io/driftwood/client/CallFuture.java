@@ -2,8 +2,10 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.MalformedException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -142,7 +144,9 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
             case OVERLOADED -> new OverloadedException(why);
             case HEAP_FULL -> new HeapFullException(why);
             case CHANNEL_FULL -> new ChannelFullException(why);
-            case CONFLICT -> new ConflictException(why);
+            case CONFLICT -> new ConflictException(why, failure.obstacle());
+            case OUT_OF_BOUNDS ->
+                new OutOfBoundsException((Obstacle.Bounds) Objects.requireNonNull(failure.obstacle()), why);
             case BAD_ARGUMENT -> new BadArgumentException(why);
             case WRONG_TYPE -> new WrongTypeException(why);
             case FREED -> new FreedException(why);

@@ -43,6 +43,11 @@ final class Images {
             Bytes.putI64(image, ObjectLayout.longOffset(header, field), set.value());
             return image;
         }
+        if (write instanceof Access.Add add) {
+            int at = ObjectLayout.longOffset(header, View.checkField(add.field(), ObjectLayout.longs(header), "long"));
+            Bytes.putI64(image, at, Adds.sum(Bytes.i64(image, at), add));
+            return image;
+        }
         if (write instanceof Access.SetBytes set) {
             int field = View.checkField(set.field(), ObjectLayout.blobs(header), "byte");
             return rewritten(

@@ -5,6 +5,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.Access;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -57,6 +58,15 @@ final class PathRead implements Runnable {
         this.start = table;
         this.deadlineNs = deadlineNs;
         first = new FromEntry(key, path);
+    }
+
+    /** Reads only some fields of the object. */
+    PathRead(HandleOwner owner, Ref object, SomeFields fields, long deadlineNs) {
+        this.owner = owner;
+        this.program = owner.engine.program;
+        this.start = object;
+        this.deadlineNs = deadlineNs;
+        first = new OfFields(fields);
     }
 
     /** X11. The later stretches are confirmed as usual, but most of them are immutable. */
@@ -125,6 +135,14 @@ final class PathRead implements Runnable {
             traceBy(owner.trace);
             op(op);
             ref(id, Use.TARGET);
+        }
+
+        /** For one that writes all its own operations. */
+        Stretch(long id) {
+            super(32);
+            this.id = id;
+            hasEdges = false;
+            traceBy(owner.trace);
         }
 
         Stretch(long id, int edges, boolean showsTarget) {
@@ -252,6 +270,26 @@ final class PathRead implements Runnable {
         @Override
         void read(Reader in) {
             found.accept(visit(id, path, in));
+        }
+    }
+
+    private final class OfFields extends Stretch {
+        private final SomeFields fields;
+
+        OfFields(SomeFields fields) {
+            super(start.id());
+            this.fields = fields;
+            fields.ask(id, this);
+        }
+
+        @Override
+        protected ClaimedUse claimedUse(long object) {
+            return fields.use();
+        }
+
+        @Override
+        void read(Reader in) {
+            root = visit(id, ReadPath.NONE, Reader.of(fields.imageOf(in)));
         }
     }
 

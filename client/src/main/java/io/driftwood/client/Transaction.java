@@ -50,6 +50,7 @@ public final class Transaction {
     private boolean hasBodyReturned;
     private boolean isFlushed;
     private boolean expectsTypes;
+    private boolean hasAdds;
     private boolean mayOnlyRead;
 
     Transaction(HandleOwner owner, TransactionLeases leases, boolean allowsStale) {
@@ -90,6 +91,64 @@ public final class Transaction {
         long id = idOf(object);
         View known = isNew(object) || readings.latest(id) != null ? soFar.changed(id, readings.latest(id)) : null;
         return known != null ? CompletableFuture.completedFuture(known) : soFar.readAsync(object, ReadPath.NONE);
+    }
+
+    /** Reads one field. Only that field has to stay as it is, so others may write or add to the rest meanwhile. */
+    public long getLong(Ref object, int field) {
+        return await(getLongAsync(object, field));
+    }
+
+    /** As {@link #getLong}. */
+    public @Nullable Ref getRef(Ref object, int field) {
+        return await(getRefAsync(object, field));
+    }
+
+    /** As {@link #getLong}. */
+    public byte[] getBytes(Ref object, int field) {
+        return await(getBytesAsync(object, field));
+    }
+
+    public CompletableFuture<Long> getLongAsync(Ref object, int field) {
+        return read(object, SomeFields.number(field)).thenApply(view -> view.getLong(field));
+    }
+
+    public CompletableFuture<@Nullable Ref> getRefAsync(Ref object, int field) {
+        return read(object, SomeFields.ref(field)).thenApply(view -> view.getRef(field));
+    }
+
+    public CompletableFuture<byte[]> getBytesAsync(Ref object, int field) {
+        return read(object, SomeFields.bytes(field)).thenApply(view -> view.getBytes(field));
+    }
+
+    /**
+     * For the typed layer: reads one field of each kind, or for -1 none, of an object of this type. The view's other fields mean nothing.
+     * The caller must check its type, since it may be one that the attempt had already.
+     */
+    public CompletableFuture<View> readFieldsAsync(Ref object, int type, int refField, int longField, int bytesField) {
+        return read(object, new SomeFields(Draft.checkType(type), refField, longField, bytesField));
+    }
+
+    private synchronized CompletableFuture<View> read(Ref object, SomeFields fields) {
+        long id = idOf(object);
+        if (isNew(object) || readings.latest(id) != null) return recall(object);
+        Changes soFar = new Changes(writes.all.size(), workspace.created);
+        List<Access> all = writes.changes(id) ? writes.to(id, Integer.MAX_VALUE) : List.of();
+        for (Access write : all) if (SomeFields.isReshaping(write)) return recall(object);
+        CompletableFuture<View> alone = readings.read(object, fields);
+        if (!all.isEmpty()) {
+            workspace.keepBorrowed();
+            alone = alone.thenApply(
+                    read -> after(all.stream().filter(fields::areChangedBy).toList(), read));
+        }
+        // The object may lack the field, as an older record does. Only its whole image can show the commit that it
+        // still does.
+        return alone.exceptionallyCompose(failure -> failure.getCause() instanceof BadArgumentException
+                ? soFar.readAsync(object, ReadPath.NONE)
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    private View after(List<Access> own, View read) {
+        return new View(owner, read.id(), read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
     }
 
     /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
@@ -184,8 +243,7 @@ public final class Transaction {
                     return new View(owner, id, 0, newImage(id), 0, ReadPath.NONE);
                 }
                 if (read == null || !writes.changes(id)) return read;
-                List<Access> own = writes.to(id, writeCount);
-                return new View(owner, id, read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
+                return after(writes.to(id, writeCount), read);
             }
         }
     }
@@ -237,6 +295,20 @@ public final class Transaction {
 
     public synchronized void setLong(Ref object, int field, long value) {
         write(object, new Access.SetLong(idOf(object), field, value));
+    }
+
+    /** As {@link #add(Ref, int, long, long, long)}, with no bounds but that the sum fits in a long. */
+    public void add(Ref object, int field, long delta) {
+        add(object, field, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /**
+     * Adds to a long without reading it, so any number of transactions can do so at once. Unless the sum is from {@code least} to {@code
+     * most}, the transaction fails with an {@link OutOfBoundsException}, as a rule when its body has returned.
+     */
+    public synchronized void add(Ref object, int field, long delta, long least, long most) {
+        write(object, Adds.checked(idOf(object), field, delta, least, most));
+        hasAdds = true;
     }
 
     public synchronized void setBytes(Ref object, int field, byte[] value) {
@@ -476,7 +548,7 @@ public final class Transaction {
             if (!workspace.created.areAllDefined())
                 throw new BadArgumentException("the transaction declared an object and never defined it");
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
-            return new ChangeSet(readings.guards, writes.all, workspace.created);
+            return new ChangeSet(readings.guards, hasAdds ? Adds.fold(writes.all) : writes.all, workspace.created);
         }
         if (keepsChanges && expectsTypes) return new ChangeSet(readings.guards, List.of(), NewObjects.NONE);
         return readings.spanInstants() ? readings.validation() : null;

@@ -2,7 +2,9 @@ package io.driftwood.client;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.rpc.ShardTerm;
+import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
 import java.util.concurrent.CompletableFuture;
@@ -209,8 +211,8 @@ final class TransactionRunner<T extends @Nullable Object> {
             ChangeSet changes;
             try {
                 changes = tx.end(thrown == null);
-            } catch (BadArgumentException incomplete) {
-                bodyEnded(null, incomplete);
+            } catch (BadArgumentException | OutOfBoundsException wrong) {
+                bodyEnded(null, wrong);
                 return;
             }
             // X8. A body that saw objects of different instants may throw anything, so that counts only if they
@@ -303,6 +305,8 @@ final class TransactionRunner<T extends @Nullable Object> {
             if (thrown == null && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
                 // X8. One shard can refuse a write before another has found the stale reading that led to it.
                 bodyEnded(null, failure);
+            } else if (failure instanceof OutOfBoundsException refusal) {
+                proveOutOfBounds(changes, refusal.bounds());
             } else if (failure == null && changes.onlyReads()) {
                 settleReadings(value, thrown);
             } else if (failure instanceof LeaseEndedException && tx.canLeaseAgain()) {
@@ -319,6 +323,17 @@ final class TransactionRunner<T extends @Nullable Object> {
                         .whenComplete((none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
                 outcome.completeExceptionally(new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
             }
+        }
+
+        /** X10. The vessel may be full only because of a commit that has also changed what this attempt read. */
+        private void proveOutOfBounds(ChangeSet changes, Obstacle.Bounds bounds) {
+            Access.Add add = Adds.refused(changes.writes(), bounds);
+            if (add == null) {
+                settle(outcome, null, new DriftwoodException("a shard refused an add that was never made"));
+                return;
+            }
+            tx.readings.guards.add(Adds.stillRefused(add, bounds.value()));
+            bodyEnded(null, Adds.refusal(add, bounds.value()));
         }
 
         /** It is too late for another attempt. */

@@ -3,7 +3,6 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
-import io.driftwood.shard.access.BoundedAdd;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.LeaseTable;
 import io.driftwood.shard.access.LockTable;
@@ -15,6 +14,8 @@ import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.commit.Commits;
 import io.driftwood.shard.commit.Guards;
+import io.driftwood.wire.BoundedAdd;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -355,8 +356,9 @@ final class Interpreter {
     }
 
     private void addWithin(long ref) {
-        int slot = mutator.addable(ref, ignoresClaims);
+        int slot = mutator.addable(ref);
         int field = Shapes.longField(ref, heap.header(slot), in);
+        if (!ignoresClaims) state.claims.checkFreeFor(ref, ClaimedUse.addTo(field));
         BoundedAdd add = BoundedAdd.read(in);
         state.locks.checkAdd(ref, field, heap.getLong(slot, field), add);
         mutator.setLong(slot, field, heap.getLong(slot, field) + add.delta());
@@ -451,7 +453,7 @@ final class Interpreter {
 
     private void claim(TransactionId id, long timestamp, int lifeMs) {
         ClaimTable claims = state.claims;
-        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
+        SortedMap<Long, ClaimedUse> objects = ClaimTable.readObjects(in);
         ClaimTable.Claim old = claims.remove(id);
         mutator.onRollback(() -> {
             claims.remove(id);

@@ -151,12 +151,29 @@ final class Watches {
             case EMPTY -> channels.isEmpty(condition.object());
             case IMAGE -> isUsers && digest(slot) == condition.expected();
             case FIELD -> isUsers && fieldOrNull(slot, condition.field()) == condition.expected();
+            case LONG -> isUsers && hasLong(slot, condition.field(), condition.expected());
+            case BYTES -> isUsers && hasBlob(slot, condition.field(), condition.expected());
             case ENTRY -> isUsers && tables.hasEntry(slot, condition.key(), condition.expected());
         };
     }
 
     private long digest(int slot) {
         heap.copyImage(slot, out.truncate(0));
+        return digestOfCopy();
+    }
+
+    private boolean hasLong(int slot, int field, long value) {
+        return field >= 0 && field < ObjectLayout.longs(heap.header(slot)) && heap.getLong(slot, field) == value;
+    }
+
+    private boolean hasBlob(int slot, int blob, long digest) {
+        if (blob < 0 || blob >= ObjectLayout.blobs(heap.header(slot))) return false;
+        int from = heap.blobOffset(slot, blob);
+        heap.copy(slot, from, heap.blobOffset(slot, blob + 1) - from, out.truncate(0));
+        return digestOfCopy() == digest;
+    }
+
+    private long digestOfCopy() {
         workBytes += out.length();
         long digest = Condition.digest(out.array(), 0, out.length());
         out.reset(MAX_IDLE_BYTES);

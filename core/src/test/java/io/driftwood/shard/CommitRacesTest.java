@@ -322,7 +322,7 @@ class CommitRacesTest {
 
     private static Writer prepareToRead(long transaction, long... objects) {
         Writer request = CommitRequests.prepare(transaction);
-        for (long object : objects) CommitWriter.expectType(request, object, 0);
+        for (long object : objects) CommitWriter.expectLong(request, object, 0, 0);
         return request;
     }
 

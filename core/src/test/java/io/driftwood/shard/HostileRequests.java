@@ -215,6 +215,7 @@ final class HostileRequests {
             case GET_REF, GET_LONG, GET_BYTES -> this::field;
             case EXPECT_REF, SET_REF, SWAP_REF -> () -> field().i64(value());
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> () -> field().i64(number(3));
+            case EXPECT_WITHIN -> () -> field().i64(number(3) - 2).i64(number(6));
             case EXPECT_BYTES, SET_BYTES, SWAP_BYTES -> () -> field().bytes(blob());
             case CAS_REF -> () -> field().i64(expected()).i64(value());
             case CAS_LONG -> () -> field().i64(number(3)).i64(random.nextLong());
@@ -316,7 +317,9 @@ final class HostileRequests {
         out.i32(count);
         for (; count > 0; count--) {
             target = isWild() ? anyRef() : existing(type -> type <= ObjectLayout.MAX_USER_TYPE);
-            out.i64(target).u8(random.nextInt(3));
+            int use = random.nextInt(3);
+            out.i64(target).u8(isWild() ? 3 : use);
+            if (use == 2) out.u16(number(8)).u16(number(8));
         }
     }
 

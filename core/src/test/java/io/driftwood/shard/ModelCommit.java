@@ -7,6 +7,7 @@ import io.driftwood.shard.ModelTransactions.Change;
 import io.driftwood.shard.ModelTransactions.Prepared;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -18,10 +19,10 @@ import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * What one request that is not a batch means. Its guards and edits run as a batch's would, one after another, on a copy of
@@ -31,6 +32,7 @@ final class ModelCommit {
     static final Set<Op> GUARDS = EnumSet.of(
             Op.EXPECT_REF,
             Op.EXPECT_LONG,
+            Op.EXPECT_WITHIN,
             Op.EXPECT_BYTES,
             Op.EXPECT_IMAGE,
             Op.EXPECT_TYPE,
@@ -64,6 +66,7 @@ final class ModelCommit {
     private long object;
     private boolean isWritten;
     private boolean isReshaped;
+    private boolean endsWithIdleGrow;
     private int highestLong;
     private final List<Long> stored = new ArrayList<>();
     private final List<ModelLock> adds = new ArrayList<>();
@@ -174,24 +177,39 @@ final class ModelCommit {
     }
 
     private void guards() {
-        TreeMap<Long, TreeSet<Integer>> longsRead = new TreeMap<>();
+        TreeMap<Long, Set<ModelLock>> byObject = new TreeMap<>();
         while (in.hasMore() && GUARDS.contains(Op.read(ahead()))) {
             Op op = Op.read(in);
             Reader operands = ahead();
             model.perform(op, false);
-            if (op == Op.EXPECT_LEASE || !prepares) continue;
+            if (op == Op.EXPECT_LEASE || op == Op.EXPECT_TYPE || !prepares) continue;
             long read = op == Op.EXPECT_ROOT ? Refs.claimOnRoot(operands.bytes()) : operands.i64();
-            Set<Integer> longs = longsRead.computeIfAbsent(read, _ -> new TreeSet<>());
-            if (op == Op.EXPECT_LONG) longs.add(operands.i32());
-            if (op == Op.EXPECT_IMAGE) longs.add(ModelLock.ALL_LONGS);
+            byObject.computeIfAbsent(read, _ -> new LinkedHashSet<>())
+                    .add(
+                            switch (op) {
+                                case EXPECT_LONG -> new ModelLock(Mode.READ, read, operands.i32());
+                                case EXPECT_IMAGE -> new ModelLock(Mode.READ, read, ModelLock.ALL_LONGS);
+                                case EXPECT_WITHIN ->
+                                    new ModelLock(Mode.ADD, read, operands.i32(), 0, operands.i64(), operands.i64());
+                                default -> new ModelLock(Mode.READ, read, ModelLock.NO_LONG);
+                            });
         }
-        longsRead.forEach((read, longs) -> {
+        byObject.forEach((read, each) -> {
             require(Refs.isName(read) || state.get(read).type() != ObjectLayout.CHANNEL);
             require(!state.isFrozen(read), Outcome.FROZEN);
-            model.requireUnawaited(read);
-            int field = longs.isEmpty() ? ModelLock.NO_LONG : longs.size() == 1 ? longs.first() : ModelLock.ALL_LONGS;
-            locks.add(new ModelLock(Mode.READ, read, field));
+            ModelLock whole = new ModelLock(Mode.READ, read, ModelLock.ALL_LONGS);
+            for (ModelLock lock : each.size() > 4 || each.contains(whole) ? Set.of(whole) : each) {
+                model.requireFreeFor(read, useOf(lock));
+                locks.add(lock);
+            }
         });
+    }
+
+    private static ClaimedUse useOf(ModelLock lock) {
+        int field = (int) lock.detail();
+        if (lock.mode() == Mode.ADD) return ClaimedUse.addTo(field);
+        if (field == ModelLock.NO_LONG) return ClaimedUse.READ_NO_LONG;
+        return field == ModelLock.ALL_LONGS ? ClaimedUse.READ : ClaimedUse.readOf(field);
     }
 
     private void edits() {
@@ -225,10 +243,14 @@ final class ModelCommit {
     }
 
     private void endObject() {
+        if (endsWithIdleGrow) model.writable(object);
+        isWritten |= endsWithIdleGrow;
+        endsWithIdleGrow = false;
         if (isReshaped && prepares) state.transactions.requireNoAdds(object, ModelLock.ALL_LONGS);
         if (isWritten) {
             ModelObject after = model.state.get(object);
             changes.add(new Change(object, state.get(object), after));
+            locks.removeIf(lock -> lock.mode() == Mode.ADD && lock.object() == object);
             locks.add(new ModelLock(Mode.WRITE, object, 0));
             List<Long> kept = isReshaped ? state.get(object).refs() : List.of();
             for (long ref : isReshaped ? after.refs() : stored)
@@ -245,8 +267,12 @@ final class ModelCommit {
 
     private void edit(Op op, Reader operands) {
         operands.i64();
+        endsWithIdleGrow = op == Op.GROW && skipsIdleGrow(operands);
+        if (endsWithIdleGrow) return;
         ModelObject before = model.state.get(op == Op.ADD_WITHIN ? model.addable(object) : model.writable(object));
         int field = op == Op.ADD_WITHIN || op == Op.SET_LONG ? operands.i32() : -1;
+        if (op == Op.ADD_WITHIN && field >= 0 && field < before.longs().size())
+            model.requireFreeFor(object, ClaimedUse.addTo(field));
         // Only adds to ascending fields share their object.
         if (op == Op.ADD_WITHIN && field >= 0 && field <= highestLong) {
             model.writable(object);
@@ -261,6 +287,17 @@ final class ModelCommit {
                 || op == Op.SET_IMAGE
                 || model.state.get(object).bytes() != before.bytes();
         isWritten |= op != Op.ADD_WITHIN || isReshaped;
+    }
+
+    /** One that changes nothing shares its object, if an add follows. */
+    private boolean skipsIdleGrow(Reader operands) {
+        ModelObject now = model.state.get(model.addable(object));
+        for (List<?> fields : List.of(now.refs(), now.longs(), now.blobs())) {
+            int wanted = operands.i32();
+            if (wanted < 0 || wanted > fields.size()) return false;
+        }
+        in.skip(operands.position() - in.position());
+        return true;
     }
 
     /** Until its cell is made, a send's lock names the message. */

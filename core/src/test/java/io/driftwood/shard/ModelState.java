@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -271,7 +273,7 @@ final class ModelState {
         return white;
     }
 
-    Writer claim(long number, long asked, int lifeMs, SortedMap<Long, Boolean> objects, Writer out) {
+    Writer claim(long number, long asked, int lifeMs, SortedMap<Long, ClaimedUse> objects, Writer out) {
         claims.remove(number);
         long last = objects.keySet().stream()
                 .flatMap(object -> claimsOn(object).stream())
@@ -286,11 +288,22 @@ final class ModelState {
         for (long object : objects.keySet()) {
             List<ClaimTable.Claim> queue = claimsOn(object);
             int turns = 0;
-            for (int i = 0; i < queue.indexOf(claim); i++)
-                if (queue.get(i).writes(object) || queue.get(i + 1).writes(object)) turns++;
+            List<ClaimedUse> ofTurn = new ArrayList<>();
+            for (int i = queue.indexOf(claim); i >= 0; i--) {
+                ClaimedUse use = useOf(queue.get(i), object);
+                if (ofTurn.stream().anyMatch(use::clashesWith)) {
+                    turns++;
+                    ofTurn.clear();
+                }
+                ofTurn.add(use);
+            }
             most = Math.max(most, turns);
         }
         return out.i64(timestamp).i32(most);
+    }
+
+    static ClaimedUse useOf(ClaimTable.Claim claim, long object) {
+        return Objects.requireNonNull(claim.objects().get(object));
     }
 
     List<ClaimTable.Claim> claimsOn(long object) {

@@ -72,6 +72,11 @@ final class ModelTransactions {
         long ref = add.object();
         for (long field : new long[] {ModelLock.ALL_LONGS, add.detail()})
             requireNone(ref, lock -> lock.mode() == Mode.READ && lock.detail() == field);
+        if (!isWithinBounds(add, value)) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref, add.detail(), value);
+    }
+
+    boolean isWithinBounds(ModelLock add, long value) {
+        long ref = add.object();
         List<ModelLock> pending = locks().filter(
                         lock -> lock.mode() == Mode.ADD && lock.object() == ref && lock.detail() == add.detail())
                 .toList();
@@ -89,8 +94,9 @@ final class ModelTransactions {
             // Any of them may be the last of these in the serial order.
             isAlwaysSafe &= committed.stream().noneMatch(last -> last.misses(sum, -1) || last.misses(sum, 1));
         }
-        if (isAlwaysLow || isAlwaysHigh) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref);
+        if (isAlwaysLow || isAlwaysHigh) return false;
         if (!isAlwaysSafe) requireNoAdds(ref, (int) add.detail());
+        return true;
     }
 
     void decide(long transaction, boolean commits) {
@@ -101,7 +107,7 @@ final class ModelTransactions {
     void end(Prepared ended, boolean commits) {
         for (ModelLock lock : ended.locks) {
             if (lock.mode() == Mode.SEND || lock.mode() == Mode.ACKNOWLEDGE) state.channels.decide(lock, commits);
-            if (!commits || lock.mode() != Mode.ADD || !state.objects.containsKey(lock.object())) continue;
+            if (!commits || lock.delta() == 0 || !state.objects.containsKey(lock.object())) continue;
             ModelObject now = state.get(lock.object());
             int field = (int) lock.detail();
             state.force(lock.object(), now.withLong(field, now.longs().get(field) + lock.delta()));

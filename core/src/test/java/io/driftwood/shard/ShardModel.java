@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
@@ -109,6 +110,7 @@ final class ShardModel {
             case LOCATE -> locate(in.i64());
             case EXPECT_REF -> expect(refField() == target());
             case EXPECT_LONG -> expect(longField() == in.i64());
+            case EXPECT_WITHIN -> expect(isWithin(readable(target()), in.i32()));
             case EXPECT_TYPE -> expectType(visible(), in.u16());
             case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
@@ -217,7 +219,22 @@ final class ShardModel {
     }
 
     void requireUnawaited(long ref) {
-        require(ignoresClaims || state.claimsOn(ref).stream().noneMatch(claim -> claim.writes(ref)), Outcome.CLAIMED);
+        requireFreeFor(ref, ClaimedUse.READ_NO_LONG);
+    }
+
+    void requireFreeFor(long ref, ClaimedUse use) {
+        require(
+                ignoresClaims
+                        || state.claimsOn(ref).stream()
+                                .noneMatch(claim -> use.clashesWith(ModelState.useOf(claim, ref))),
+                Outcome.CLAIMED);
+    }
+
+    private boolean isWithin(long ref, int field) {
+        require(field >= 0);
+        List<Long> longs = state.get(ref).longs();
+        var bounds = new ModelLock(ModelLock.Mode.ADD, ref, field, 0, in.i64(), in.i64());
+        return state.transactions.isWithinBounds(bounds, field < longs.size() ? longs.get(field) : 0);
     }
 
     void checkSettled(long ref) {
@@ -236,12 +253,12 @@ final class ShardModel {
     }
 
     long writable(long ref) {
-        return addable(movable(ref));
+        requireFreeFor(addable(movable(ref)), ClaimedUse.WRITE);
+        return ref;
     }
 
     long addable(long ref) {
         require(!state.get(unfrozen(ref)).isImmutable());
-        require(ignoresClaims || state.claimsOn(ref).isEmpty(), Outcome.CLAIMED);
         return ref;
     }
 
@@ -350,6 +367,7 @@ final class ShardModel {
 
     private long addWithin(long ref) {
         int field = field(state.get(ref).longs());
+        requireFreeFor(ref, ClaimedUse.addTo(field));
         var add = new ModelLock(ModelLock.Mode.ADD, ref, field, in.i64(), in.i64(), in.i64());
         long old = state.get(ref).longs().get(field);
         state.transactions.admit(add, old);

@@ -56,6 +56,10 @@ public final class CommitWriter {
         out.code(Op.EXPECT_LONG).i64(target).i32(field).i64(value);
     }
 
+    public static void expectWithin(Writer out, long target, int field, long least, long most) {
+        out.code(Op.EXPECT_WITHIN).i64(target).i32(field).i64(least).i64(most);
+    }
+
     public static void expectBytes(Writer out, long target, int field, byte[] value, int at, int length) {
         out.code(Op.EXPECT_BYTES).i64(target).i32(field).i32(length).raw(value, at, length);
     }

@@ -6,7 +6,7 @@ import java.security.NoSuchAlgorithmException;
 /**
  * Something that a program has seen of an object, and wants to be woken about when it is no longer so (W2).
  *
- * @param field for {@link Kind#FIELD}
+ * @param field for the kinds that name one
  * @param key for {@link Kind#ENTRY}
  */
 public record Condition(Kind kind, long object, long expected, int field, byte[] key) {
@@ -27,7 +27,11 @@ public record Condition(Kind kind, long object, long expected, int field, byte[]
         /** A reference field has the expected value. One that the object lacks is null. */
         FIELD(2),
         /** It is a table that covers a key, and has the expected value for it. */
-        ENTRY(3);
+        ENTRY(3),
+        /** It has a long field, with the expected value. */
+        LONG(4),
+        /** It has a byte field, with the expected {@link Condition#digest}. */
+        BYTES(5);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 
@@ -53,6 +57,14 @@ public record Condition(Kind kind, long object, long expected, int field, byte[]
 
     public static Condition field(long object, int field, long value) {
         return new Condition(Kind.FIELD, object, value, field, NO_KEY);
+    }
+
+    public static Condition longField(long object, int field, long value) {
+        return new Condition(Kind.LONG, object, value, field, NO_KEY);
+    }
+
+    public static Condition bytesField(long object, int field, byte[] value) {
+        return new Condition(Kind.BYTES, object, digest(value, 0, value.length), field, NO_KEY);
     }
 
     public static Condition entry(long table, byte[] key, long value) {

@@ -33,6 +33,11 @@ public enum Op implements Coded {
     EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
     EXPECT_LONG(8, Access.READS),
+    /**
+     * {@code target field least:i64 most:i64 ->}. The request ends in CONFLICT unless the long is within the bounds. One that the
+     * object lacks is 0. Unlike EXPECT_LONG, it waits for prepared adds only if the answer depends on them (X10).
+     */
+    EXPECT_WITHIN(62, Access.READS),
     /** {@code target field bytes ->} */
     EXPECT_BYTES(53, Access.READS),
     /** {@code target type:u16 ->}. The request ends in WRONG_TYPE unless the object is of this type. */
@@ -130,8 +135,9 @@ public enum Op implements Coded {
      */
     MIGRATE(32, Access.WRITES),
     /**
-     * {@code claim:i64 timestamp:i64 lifeMs:u16 count:i32 (object:i64 writes:bool)... -> timestamp:i64 turnsToWait:i32}. Queues for
+     * {@code claim:i64 timestamp:i64 lifeMs:u16 count:i32 (object:i64 use)... -> timestamp:i64 turnsToWait:i32}. Queues for
      * these objects, in place of the program's earlier claim of that number (X9). With a timestamp of 0 it goes last.
+     * See {@link ClaimedUse}.
      */
     CLAIM(44, Access.WRITES),
     /** {@code ->}. The rest of the request may write objects that are claimed. */

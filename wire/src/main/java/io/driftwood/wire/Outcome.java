@@ -41,7 +41,10 @@ public enum Outcome implements Coded {
     CLAIMED(16),
     /** The lease that an ACKNOWLEDGE or an EXPECT_LEASE names has ended, so the message has been delivered again or will be (T2). */
     LEASE_ENDED(17),
-    /** {@code target:i64}. The sum of an ADD_WITHIN would be outside its bounds, whichever of the prepared adds to that field commit (X10). */
+    /**
+     * {@code target:i64 field:i64 value:i64}. The sum of an ADD_WITHIN would be outside its bounds, whichever of the prepared adds to that
+     * field commit (X10). The value is the field's if none does.
+     */
     OUT_OF_BOUNDS(18);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);

@@ -66,6 +66,11 @@ public final class Field<T, V> {
         return value != null && slot.isMerged();
     }
 
+    void checkAddable() {
+        if (slot.kind() != Kind.NUMBER)
+            throw new DeclarationException(this + " must be a long, not a Long, to be added to");
+    }
+
     void checkMutable() {
         if (layout.isImmutable) throw new BadArgumentException(this + " cannot be set: its record is immutable");
     }

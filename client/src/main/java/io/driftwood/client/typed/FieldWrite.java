@@ -67,8 +67,7 @@ final class FieldWrite implements Slot.Sink {
     }
 
     Result<Long> getAndAdd(long delta) {
-        if (slot.kind() != Kind.NUMBER)
-            throw new DeclarationException(field + " must be a long, not a Long, to be added to");
+        field.checkAddable();
         return batch.getAndAdd(object, slot.longField(), delta);
     }
 

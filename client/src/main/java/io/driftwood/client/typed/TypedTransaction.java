@@ -36,6 +36,32 @@ public final class TypedTransaction implements Context {
         return read(object, Fetch.alone()).value();
     }
 
+    /** One field of the object. Only that field has to stay as it is, so others may write or add to the rest meanwhile. */
+    public <T, V> V get(Handle<T> object, Field<T, V> field) {
+        return tx.await(getAsync(object, field));
+    }
+
+    public <T, V> CompletableFuture<V> getAsync(Handle<T> object, Field<T, V> field) {
+        Slot slot = field.slot;
+        CompletableFuture<View> found = schema.withTypes(viewOf(object.ref(), field))
+                .thenApply(view -> {
+                    schema.numberOf(view, field);
+                    return view;
+                });
+        if (!slot.kind().takesList()) return found.thenApply(view -> (V) slot.read(view, Lists.NONE));
+        return found.thenCompose(view -> Lists.missingFrom(view, holder -> new int[] {slot.refField()}, tx::readAsync)
+                .thenApply(lists -> (V) slot.read(view, lists)));
+    }
+
+    private CompletableFuture<View> viewOf(Ref object, Field<?, ?> field) {
+        // An immutable object needs no validation at all, and a shard can't check a type that has several numbers.
+        if (field.layout.isImmutable) return tx.readAsync(object, Lists.ALONE);
+        if (schema.mayHaveOtherNumbers(field)) return tx.recall(object);
+        Slot slot = field.slot;
+        return tx.readFieldsAsync(
+                object, schema.number(field.layout), slot.refField(), slot.longField(), slot.bytesField());
+    }
+
     /** Several objects, in the time that it takes to get one. */
     public <T> List<T> getAll(List<Handle<T>> objects) {
         List<CompletableFuture<Snapshot<T>>> reads = new ArrayList<>();
@@ -136,15 +162,31 @@ public final class TypedTransaction implements Context {
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
-        field.checkMutable();
         Ref ref = object.ref();
+        beginWrite(ref, field);
+        if (field.slot.isMerged()) rewrites().set(ref, field, value);
+        else field.slot.store(value, new Rewrites.Writes(tx, ref));
+    }
+
+    /** As {@link #add(Handle, Field, long, long, long)}, with no bounds but that the sum fits in a long. */
+    public <T> void add(Handle<T> object, Field<T, Long> field, long delta) {
+        add(object, field, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /** See {@link Transaction#add(Ref, int, long, long, long)}. */
+    public <T> void add(Handle<T> object, Field<T, Long> field, long delta, long least, long most) {
+        field.checkAddable();
+        beginWrite(object.ref(), field);
+        tx.add(object.ref(), field.slot.longField(), delta, least, most);
+    }
+
+    private void beginWrite(Ref ref, Field<?, ?> field) {
+        field.checkMutable();
         // A handle's type is only its holder's claim.
         if (schema.mayHaveOtherNumbers(field)) TypeCheck.add(schema, tx, ref, field);
         else tx.expectType(ref, schema.number(field.layout));
         Slot slot = field.slot;
         if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
-        if (slot.isMerged()) rewrites().set(ref, field, value);
-        else slot.store(value, new Rewrites.Writes(tx, ref));
     }
 
     /** Sends a record through a channel if the transaction commits. */

@@ -2,6 +2,7 @@ package io.driftwood.shard.access;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -10,6 +11,7 @@ import io.driftwood.wire.Writer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,12 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClaimTable {
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
-    /** @param objects for each, whether it is to be written */
-    public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, Boolean> objects) {
-        public boolean writes(long object) {
-            return requireNonNull(objects.get(object));
-        }
-    }
+    public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, ClaimedUse> objects) {}
 
     private static final Comparator<Claim> BY_TURN =
             Comparator.comparingLong(Claim::timestamp).thenComparing(Claim::id);
@@ -39,53 +36,88 @@ public final class ClaimTable {
     private final Map<TransactionId, Claim> byId = new HashMap<>();
     private final TreeSet<Claim> byEnd =
             new TreeSet<>(Comparator.comparingLong(Claim::endMs).thenComparing(Claim::id));
-    private final Map<Long, TreeSet<Claim>> queues = new HashMap<>();
-    /** How many of the claims on each object are for writing it. */
-    private final Map<Long, Integer> writers = new HashMap<>();
+    private final Map<Long, Queue> queues = new HashMap<>();
 
     private int count;
 
-    /** Reads are never held up: only a write can make a claimant lose. */
+    /** The claims on one object. It counts their uses, so that to check a request costs the same however many wait. */
+    private static final class Queue {
+        final TreeSet<Claim> claims = new TreeSet<>(BY_TURN);
+        private final int[] readers = new int[ClaimedUse.BITS];
+        private final int[] adders = new int[ClaimedUse.BITS];
+        private int writers;
+
+        /** All of their uses together. */
+        ClaimedUse wanted = ClaimedUse.READ_NO_LONG;
+
+        void account(ClaimedUse use, int sign) {
+            if (use.writes()) writers += sign;
+            wanted = new ClaimedUse(
+                    writers > 0, count(readers, use.longsRead(), sign), count(adders, use.longsAdded(), sign));
+        }
+
+        /** Returns a bit for each count that is left above zero. */
+        private static int count(int[] counts, int bits, int sign) {
+            int left = 0;
+            for (int bit = 0; bit < counts.length; bit++) {
+                counts[bit] += sign * ((bits >> bit) & 1);
+                if (counts[bit] > 0) left |= 1 << bit;
+            }
+            return left;
+        }
+    }
+
+    /** Plain reads are never held up: only a write can make a claimant lose. */
     void checkUnclaimed(long object) {
-        if (count > 0 && queues.containsKey(object)) throw claimed;
+        checkFreeFor(object, ClaimedUse.WRITE);
     }
 
     /** But a shared lock is. Readers whose locks overlapped would otherwise keep a writer out for ever. */
     public void checkNoWriterWaits(long object) {
-        if (count > 0 && writers.containsKey(object)) throw claimed;
+        checkFreeFor(object, ClaimedUse.READ_NO_LONG);
+    }
+
+    /** X10: in the same way, adders would keep out a reader of their field, and its readers an adder. */
+    public void checkFreeFor(long object, ClaimedUse use) {
+        Queue queue = count == 0 ? null : queues.get(object);
+        if (queue != null && queue.wanted.clashesWith(use)) throw claimed;
     }
 
     /** A timestamp that comes after every claim on these objects. */
-    public long nextTimestamp(SortedMap<Long, Boolean> objects) {
+    public long nextTimestamp(SortedMap<Long, ClaimedUse> objects) {
         long latest = 0;
         for (long object : objects.keySet()) {
-            TreeSet<Claim> queue = queues.get(object);
-            if (queue != null) latest = Math.max(latest, queue.last().timestamp());
+            Queue queue = queues.get(object);
+            if (queue != null) latest = Math.max(latest, queue.claims.last().timestamp());
         }
         return latest == Long.MAX_VALUE ? latest : latest + 1;
     }
 
-    /** How many turns it has to wait at least. Readers that are next to each other share one. */
+    /** How many turns it has to wait at least. Neighbours whose uses don't clash share one. */
     public int turnsBefore(Claim claim) {
         int most = 0;
-        for (long object : claim.objects().keySet()) {
+        for (Map.Entry<Long, ClaimedUse> own : claim.objects().entrySet()) {
             int turns = 0;
-            boolean nextWrites = claim.writes(object);
-            for (Claim earlier :
-                    requireNonNull(queues.get(object)).descendingSet().tailSet(claim, false)) {
-                if (nextWrites || earlier.writes(object)) turns++;
-                nextWrites = earlier.writes(object);
+            ClaimedUse ofTurn = own.getValue();
+            for (Claim earlier : claimsOn(own.getKey()).descendingSet().tailSet(claim, false)) {
+                ClaimedUse use = requireNonNull(earlier.objects().get(own.getKey()));
+                boolean clashes = use.clashesWith(ofTurn);
+                if (clashes) turns++;
+                ofTurn = clashes ? use : ofTurn.and(use);
             }
             most = Math.max(most, turns);
         }
         return most;
     }
 
+    private NavigableSet<Claim> claimsOn(long object) {
+        return requireNonNull(queues.get(object)).claims;
+    }
+
     /** How many claims share its objects, which is what {@link #turnsBefore} can cost. */
     public int rivals(Claim claim) {
         int rivals = 0;
-        for (long object : claim.objects().keySet())
-            rivals += requireNonNull(queues.get(object)).size();
+        for (long object : claim.objects().keySet()) rivals += claimsOn(object).size();
         return rivals;
     }
 
@@ -97,10 +129,11 @@ public final class ClaimTable {
         if (claim.objects().isEmpty()) return;
         byId.put(claim.id(), claim);
         byEnd.add(claim);
-        for (long object : claim.objects().keySet()) {
-            queues.computeIfAbsent(object, _ -> new TreeSet<>(BY_TURN)).add(claim);
-            if (claim.writes(object)) writers.merge(object, 1, Integer::sum);
-        }
+        claim.objects().forEach((object, use) -> {
+            Queue queue = queues.computeIfAbsent(object, _ -> new Queue());
+            queue.claims.add(claim);
+            queue.account(use, 1);
+        });
         count += claim.objects().size();
     }
 
@@ -108,12 +141,12 @@ public final class ClaimTable {
         Claim claim = byId.remove(id);
         if (claim == null) return null;
         byEnd.remove(claim);
-        for (long object : claim.objects().keySet()) {
-            TreeSet<Claim> queue = requireNonNull(queues.get(object));
-            queue.remove(claim);
-            if (queue.isEmpty()) queues.remove(object);
-            if (claim.writes(object)) writers.computeIfPresent(object, (_, left) -> left == 1 ? null : left - 1);
-        }
+        claim.objects().forEach((object, use) -> {
+            Queue queue = requireNonNull(queues.get(object));
+            queue.claims.remove(claim);
+            queue.account(use, -1);
+            if (queue.claims.isEmpty()) queues.remove(object);
+        });
         count -= claim.objects().size();
         return claim;
     }
@@ -129,7 +162,7 @@ public final class ClaimTable {
         for (Claim claim : byEnd) {
             claim.id().write(out);
             out.i64(claim.timestamp()).i64(claim.endMs()).i32(claim.objects().size());
-            claim.objects().forEach((object, writes) -> out.i64(object).bool(writes));
+            claim.objects().forEach((object, use) -> use.encode(out.i64(object)));
         }
     }
 
@@ -138,11 +171,11 @@ public final class ClaimTable {
             add(new Claim(TransactionId.read(in), in.i64(), in.i64(), readObjects(in)));
     }
 
-    public static SortedMap<Long, Boolean> readObjects(Reader in) {
+    public static SortedMap<Long, ClaimedUse> readObjects(Reader in) {
         int count = in.count(Long.BYTES + 1);
         if (count > Limit.CLAIMED_OBJECTS.max()) throw new RequestFailure(Limit.CLAIMED_OBJECTS.exceededBy(count));
-        SortedMap<Long, Boolean> objects = new TreeMap<>();
-        for (int i = 0; i < count; i++) objects.put(in.i64(), in.bool());
+        SortedMap<Long, ClaimedUse> objects = new TreeMap<>();
+        for (int i = 0; i < count; i++) objects.put(in.i64(), ClaimedUse.decode(in));
         return objects;
     }
 }

@@ -1,5 +1,7 @@
 package io.driftwood.shard.access;
 
+import io.driftwood.wire.BoundedAdd;
+
 /**
  * X10: the prepared adds to one long, by O'Neil's escrow method. Each may yet commit or abort, in any order. So the field's
  * value is only known to lie between the <i>lowest</i> that they could make it and the <i>highest</i>, and a new add is judged

@@ -1,5 +1,8 @@
 package io.driftwood.shard.access;
 
+import io.driftwood.wire.BoundedAdd;
+import io.driftwood.wire.ClaimedUse;
+
 /** X5: what a prepared transaction holds until its decision. */
 public sealed interface Lock {
     /** An object, or the {@link NamedRoots#key key} of a named root. */
@@ -11,10 +14,9 @@ public sealed interface Lock {
      * @param longField the long that was read, {@link LockTable#NO_LONG} or {@link LockTable#ALL_LONGS}
      */
     record Shared(long object, int longField) implements Lock {
-        /** One lock for what both have read of the same object. */
-        public Shared and(Shared other) {
-            if (longField == other.longField || other.longField == LockTable.NO_LONG) return this;
-            return longField == LockTable.NO_LONG ? other : new Shared(object, LockTable.ALL_LONGS);
+        public ClaimedUse use() {
+            if (longField == LockTable.NO_LONG) return ClaimedUse.READ_NO_LONG;
+            return longField == LockTable.ALL_LONGS ? ClaimedUse.READ : ClaimedUse.readOf(longField);
         }
     }
 
@@ -24,6 +26,6 @@ public sealed interface Lock {
      */
     record Exclusive(long object) implements Lock {}
 
-    /** X10: one long is to be added to. Nobody may read or set that field, but others may add to it too. */
+    /** X10: one long is to be added to. Nobody may read or set that field, but others may add to it too. With a delta of 0 it only keeps the bounds. */
     record Add(long object, int field, BoundedAdd add) implements Lock {}
 }

@@ -3,6 +3,7 @@ package io.driftwood.shard.access;
 import static io.driftwood.wire.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
@@ -141,21 +142,25 @@ public final class LockTable {
 
     /** X10: every add comes here, whether it is to be prepared or made at once. */
     public void checkAdd(long ref, int field, long value, BoundedAdd add) {
-        Escrow escrow = emptyEscrow;
         if (count > 0) {
             longReaders.checkNone(new LongField(ref, ALL_LONGS), ref);
             longReaders.checkNone(new LongField(ref, field), ref);
-            escrow = escrows.getOrDefault(new LongField(ref, field), emptyEscrow);
         }
-        switch (escrow.judge(value, add)) {
-            case ADMIT -> {}
-            case REFUSE -> throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref);
+        if (!isWithinBounds(ref, field, value, add)) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref, field, value);
+    }
+
+    /** X10: it answers only if the answer is the same whichever of the pending adds commit. */
+    public boolean isWithinBounds(long ref, int field, long value, BoundedAdd add) {
+        Escrow escrow = hasAdds() ? escrows.getOrDefault(new LongField(ref, field), emptyEscrow) : emptyEscrow;
+        return switch (escrow.judge(value, add)) {
+            case ADMIT -> true;
+            case REFUSE -> false;
             case WAIT ->
                 throw locked(
                         requireNonNull(adders.ranks.get(new LongField(ref, field)))
                                 .last(),
                         ref);
-        }
+        };
     }
 
     private static RequestFailure locked(long rank, long ref) {
@@ -172,7 +177,7 @@ public final class LockTable {
         return prepared.values().stream()
                 .filter(owner -> owner.effects.targets().anyMatch(target -> target == ref))
                 .findFirst()
-                .orElseThrow();
+                .orElse(null);
     }
 
     public void checkRoomFor(Prepared owner) {

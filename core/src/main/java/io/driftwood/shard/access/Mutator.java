@@ -138,12 +138,14 @@ public final class Mutator {
 
     /** The slot of an object whose fields a program may set. */
     public int editable(long ref, boolean ignoresClaims) {
-        return checkMutable(ref, movable(ref), ignoresClaims);
+        int slot = checkMutable(ref, movable(ref));
+        if (!ignoresClaims) claims.checkUnclaimed(ref);
+        return slot;
     }
 
     /** X10: the same for an add, which has to wait only for the readers of its own field. */
-    public int addable(long ref, boolean ignoresClaims) {
-        return checkMutable(ref, unfrozen(ref), ignoresClaims);
+    public int addable(long ref) {
+        return checkMutable(ref, unfrozen(ref));
     }
 
     /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
@@ -154,9 +156,8 @@ public final class Mutator {
         return slot;
     }
 
-    private int checkMutable(long ref, int slot, boolean ignoresClaims) {
+    private int checkMutable(long ref, int slot) {
         if (ObjectLayout.isImmutable(heap.header(slot))) throw new RequestFailure(Refs.format(ref) + " is immutable");
-        if (!ignoresClaims) claims.checkUnclaimed(ref);
         return slot;
     }
 

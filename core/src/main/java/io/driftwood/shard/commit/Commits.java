@@ -11,6 +11,7 @@ import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -22,8 +23,6 @@ import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Runs the requests that are not batches: see {@link RequestKind}. A COMMIT, a PREPARE and a DECIDE each make two passes. The first
@@ -142,19 +141,21 @@ public final class Commits {
         int homeShard = peers.checkOther(in.u16());
         int patienceMs = in.u16();
         boolean ignoresClaims = in.bool();
-        SortedMap<Long, Lock.Shared> read = new TreeMap<>();
+        ReadLocks read = new ReadLocks();
         while (isGuardNext(in)) {
-            if (!guards.holds(Op.read(in), in, id.program())) return false;
-            Lock.Shared lock = guards.latestLock();
-            if (lock != null) read.merge(lock.object(), lock, Lock.Shared::and);
+            Op guard = Op.read(in);
+            if (!guards.holds(guard, in, id.program())) return false;
+            // An object's type never changes, so it needs no lock.
+            Lock lock = guard == Op.EXPECT_TYPE ? null : guards.latestLock();
+            if (lock != null) read.add(lock);
         }
-        for (long object : read.keySet()) checkSharable(object, ignoresClaims);
+        for (Lock lock : read.all()) checkSharable(lock, ignoresClaims);
         List<Lock> wanted = new ArrayList<>();
         if (in.hasMore()) mutator.checkWritable();
         if (!edits.check(in, id.program(), ignoresClaims, wanted)) return false;
         checkPutsAndRoom(in, false);
         for (Lock lock : wanted) if (lock instanceof Lock.Exclusive) read.remove(lock.object());
-        wanted.addAll(read.values());
+        wanted.addAll(read.all());
         var prepared =
                 new LockTable.Prepared(id, homeShard, patienceMs, wanted, edits.effects.copy(), edits.growthBytes());
         locks.checkRoomFor(prepared);
@@ -165,14 +166,20 @@ public final class Commits {
         return true;
     }
 
-    private void checkSharable(long object, boolean ignoresClaims) {
+    private void checkSharable(Lock lock, boolean ignoresClaims) {
+        long object = lock.object();
         if (heap.isLocal(object)) {
             if (heap.type(Refs.slot(object)) > ObjectLayout.MAX_USER_TYPE)
                 throw new RequestFailure("a channel takes part in a transaction only by sending and acknowledging");
             // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
             if (heap.isFrozen(Refs.slot(object))) throw new RequestFailure(Outcome.FROZEN);
         }
-        if (!ignoresClaims) claims.checkNoWriterWaits(object);
+        if (ignoresClaims) return;
+        switch (lock) {
+            case Lock.Shared shared -> claims.checkFreeFor(object, shared.use());
+            case Lock.Add bounds -> claims.checkFreeFor(object, ClaimedUse.addTo(bounds.field()));
+            default -> claims.checkNoWriterWaits(object);
+        }
     }
 
     private boolean abort(TransactionId id, Reader in) {

@@ -1,7 +1,6 @@
 package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.shard.access.BoundedAdd;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Effects;
@@ -14,6 +13,8 @@ import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.shard.access.TableSearch;
+import io.driftwood.wire.BoundedAdd;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -61,6 +62,9 @@ final class Edits {
     private int sendsBefore;
     private int highestLongEdited;
     private boolean isExclusive;
+
+    /** A GROW has found it large enough. Unless an add follows, whose lock keeps it so, it is locked as for any edit. */
+    private boolean needsLock;
 
     Edits(ShardParts parts) {
         this.heap = parts.heap();
@@ -115,6 +119,7 @@ final class Edits {
         growthBytes = 0;
         sends = 0;
         object = Refs.NULL;
+        needsLock = false;
         isExclusive = false;
     }
 
@@ -127,7 +132,7 @@ final class Edits {
             case SET_LONG -> setLong(editable(in), in);
             case ADD_WITHIN -> add(in);
             case SET_BYTES -> setBytes(editable(in), in);
-            case GROW -> grow(editable(in), in);
+            case GROW -> grow(in);
             case SET_IMAGE -> setImage(editable(in), in);
             case SET_ENTRY -> {
                 return setEntry(editable(in), in);
@@ -156,6 +161,8 @@ final class Edits {
 
     private void endObject() {
         if (object == Refs.NULL) return;
+        if (needsLock) takeExclusively();
+        needsLock = false;
         if (!staged.isEmpty()) {
             // X10. An image that waited for its decision would undo the adds that were decided meanwhile.
             if (wantedLocks != null) locks.checkNoAdds(object, LockTable.ALL_LONGS);
@@ -210,8 +217,10 @@ final class Edits {
 
     private void add(Reader in) {
         readTarget(in);
-        slot = mutator.addable(object, ignoresClaims);
+        slot = mutator.addable(object);
         int field = Shapes.longField(object, header(), in);
+        if (!ignoresClaims) claims.checkFreeFor(object, ClaimedUse.addTo(field));
+        needsLock = false;
         // An earlier edit may have changed the field, so the bounds are judged on a copy.
         if (field <= highestLongEdited && staged.isEmpty()) {
             takeExclusively();
@@ -233,9 +242,14 @@ final class Edits {
         staged.endRewrite();
     }
 
-    private void grow(long header, Reader in) {
-        long grown = Shapes.grown(header, in);
-        if (grown == header) return;
+    /** An add to a field that older objects lack comes with a GROW, which must not keep the other adders out if it changes nothing. */
+    private void grow(Reader in) {
+        readTarget(in);
+        slot = mutator.addable(object);
+        long grown = Shapes.grown(header(), in);
+        needsLock = grown == header();
+        if (needsLock) return;
+        takeExclusively();
         ObjectLayout.writeGrown(stage(), grown, staged.beginRewrite());
         staged.endRewrite();
     }

@@ -10,6 +10,7 @@ import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.shard.access.TableSearch;
+import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -32,6 +33,7 @@ public final class Guards {
     // What the latest guard read.
     private long object;
     private int longField;
+    private @Nullable BoundedAdd bounds;
 
     /** @param references reads a reference. In a batch that may be a name */
     public Guards(ShardParts parts, ToLongFunction<Reader> references) {
@@ -48,6 +50,7 @@ public final class Guards {
         return switch (op) {
             case EXPECT_REF,
                     EXPECT_LONG,
+                    EXPECT_WITHIN,
                     EXPECT_BYTES,
                     EXPECT_IMAGE,
                     EXPECT_TYPE,
@@ -61,6 +64,7 @@ public final class Guards {
     /** Reads the guard's operands. False is a conflict, which is too common to be thrown: unwinding takes microseconds. */
     public boolean holds(Op op, Reader in, int program) {
         longField = LockTable.NO_LONG;
+        bounds = null;
         if (op == Op.EXPECT_ROOT) {
             String name = NamedRoots.readName(in);
             object = NamedRoots.key(name);
@@ -78,6 +82,7 @@ public final class Guards {
         return switch (op) {
             case EXPECT_REF -> heap.getRef(slot, Shapes.refField(object, header, in)) == references.applyAsLong(in);
             case EXPECT_LONG -> heap.getLong(slot, readsLong(Shapes.longField(object, header, in))) == in.i64();
+            case EXPECT_WITHIN -> isWithin(slot, header, in);
             case EXPECT_BYTES -> hasBlob(slot, Shapes.blobField(object, header, in), in);
             case EXPECT_IMAGE -> hasImage(slot, header, in);
             case EXPECT_TYPE -> hasType(ObjectLayout.type(header), in.u16());
@@ -87,7 +92,9 @@ public final class Guards {
     }
 
     /** X5: the lock that keeps the latest guard true, or null if it needs none. */
-    Lock.@Nullable Shared latestLock() {
+    @Nullable
+    Lock latestLock() {
+        if (bounds != null) return new Lock.Add(object, longField, bounds);
         return object == Refs.NULL ? null : new Lock.Shared(object, longField);
     }
 
@@ -95,6 +102,15 @@ public final class Guards {
         locks.checkNoAdds(object, field);
         longField = field;
         return field;
+    }
+
+    /** X10: it is judged and kept true as an add of nothing would be. */
+    private boolean isWithin(int slot, long header, Reader in) {
+        longField = in.i32();
+        if (longField < 0) throw new RequestFailure("there is no long field " + longField);
+        bounds = new BoundedAdd(0, in.i64(), in.i64());
+        long value = longField < ObjectLayout.longs(header) ? heap.getLong(slot, longField) : 0;
+        return locks.isWithinBounds(object, longField, value, bounds);
     }
 
     private boolean hasBlob(int slot, int blob, Reader in) {

@@ -1,17 +1,24 @@
 package io.driftwood.client.internal.common;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Why a piece of work has ended without a result.
  *
  * @param mayHaveRun whether it is a write that was sent and will now never be answered
  */
-public record CallFailure(Kind kind, String message, boolean mayHaveRun) {
+public record CallFailure(
+        Kind kind,
+        String message,
+        boolean mayHaveRun,
+        @Nullable Obstacle obstacle) {
     public enum Kind {
         REFUSED,
         OVERLOADED,
         HEAP_FULL,
         CHANNEL_FULL,
         CONFLICT,
+        OUT_OF_BOUNDS,
         BAD_ARGUMENT,
         WRONG_TYPE,
         FREED,
@@ -25,7 +32,20 @@ public record CallFailure(Kind kind, String message, boolean mayHaveRun) {
     }
 
     public CallFailure(Kind kind, String message) {
-        this(kind, message, false);
+        this(kind, message, false, null);
+    }
+
+    public CallFailure(Kind kind, String message, boolean mayHaveRun) {
+        this(kind, message, mayHaveRun, null);
+    }
+
+    public CallFailure at(Obstacle met) {
+        return new CallFailure(kind, message, mayHaveRun, met);
+    }
+
+    /** The same, for a caller that knows that its work has had no effect. */
+    public CallFailure withNoEffect() {
+        return new CallFailure(kind, message, false, obstacle);
     }
 
     public static CallFailure refused(String message) {

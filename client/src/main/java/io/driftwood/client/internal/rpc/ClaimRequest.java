@@ -1,6 +1,7 @@
 package io.driftwood.client.internal.rpc;
 
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import java.util.Map;
@@ -9,14 +10,14 @@ import java.util.Map;
 public class ClaimRequest extends Request {
     /**
      * @param timestamp 0 for the back of the queue
-     * @param objects for each, whether it is to be written. They are only named, so nothing need hold them
+     * @param objects they are only named, so nothing need hold them
      */
-    public ClaimRequest(int shard, long number, long timestamp, long lifeMs, Map<Long, Boolean> objects) {
+    public ClaimRequest(int shard, long number, long timestamp, long lifeMs, Map<Long, ClaimedUse> objects) {
         super(24 + 9 * objects.size());
         onlyAt(shard);
         op(Op.CLAIM);
         ops.i64(number).i64(timestamp).u16((int) lifeMs).i32(objects.size());
-        objects.forEach((object, writes) -> ops.i64(object).bool(writes));
+        objects.forEach((object, use) -> use.encode(ops.i64(object)));
     }
 
     public static ClaimRequest withdrawal(int shard, long number) {

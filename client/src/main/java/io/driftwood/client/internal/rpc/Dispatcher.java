@@ -5,11 +5,13 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.CallFailure.Kind;
 import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
@@ -46,7 +48,7 @@ public final class Dispatcher implements OutcomeHandler {
     private final ForwardingCache forwarding;
     private final RequestListener listener;
     private final PassedReplies passed;
-    private final Map<Request, WaitingWrite> waiting = new HashMap<>();
+    private final Map<Request, WaitingCall> waiting = new HashMap<>();
     private long lastClaim;
 
     public Dispatcher(
@@ -363,13 +365,15 @@ public final class Dispatcher implements OutcomeHandler {
             }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
             case LOCKED -> {
-                if (request.mayWaitForLocks(in.i64())) awaitLocks(request, shard, in.i64());
+                long rank = in.i64();
+                if (request.mayWaitForLocks(rank)) awaitLocks(request, shard, rank, in.i64());
                 else decline(request, outcome);
             }
             case CLAIMED -> giveWay(request, shard);
             case UNDELIVERED ->
                 awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
-            case OUTBOX_FULL, ABORTED, OUT_OF_BOUNDS -> decline(request, outcome);
+            case OUTBOX_FULL, ABORTED -> decline(request, outcome);
+            case OUT_OF_BOUNDS -> fail(request, outOfBounds(request, in));
             case BUSY -> {
                 String why = in.hasMore() ? ": " + in.string() : "";
                 retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
@@ -399,6 +403,11 @@ public final class Dispatcher implements OutcomeHandler {
             case BAD_ARGUMENT -> fail(request, CallFailure.badArgument(in.string()));
             case OK -> throw new AssertionError(outcome);
         }
+    }
+
+    private static CallFailure outOfBounds(Request request, Reader in) {
+        var bounds = new Obstacle.Bounds(request.targetAimedAt(in.i64()), (int) in.i64(), in.i64());
+        return new CallFailure(Kind.OUT_OF_BOUNDS, "an add would leave its bounds").at(bounds);
     }
 
     CallFailure heapFull(int shard, String what) {
@@ -432,19 +441,23 @@ public final class Dispatcher implements OutcomeHandler {
         else decline(request, outcome);
     }
 
-    private void awaitLocks(Request request, int shard, long locked) {
+    private void awaitLocks(Request request, int shard, long rank, long locked) {
         retryAfterMove(request, shard, "the object is locked by a transaction");
+        // A read is kept out only while one holder follows another, as adders do (X10).
+        if (request.firstLockRank == 0) request.firstLockRank = rank;
+        boolean mayStarve = request.writes || rank != request.firstLockRank;
         // One that holds locks elsewhere is part of a transaction, which has a claim of its own.
-        boolean mayClaim = request.writes && request.mayWait() && !request.mayLeaveNeighbour;
+        boolean mayClaim = mayStarve && request.mayWait() && !request.mayLeaveNeighbour;
         if (request.ended || !mayClaim || request.retries < TRIES_BEFORE_CLAIMING) return;
         if (waiting.containsKey(request) && !waiting.get(request).isAt(shard)) withdrawClaim(request);
-        WaitingWrite write = waiting.computeIfAbsent(request, none -> new WaitingWrite(--lastClaim, shard));
-        submit(write.claim(locked, loop.now()), loop.now() + WaitingWrite.LIFE_NS);
+        WaitingCall call = waiting.computeIfAbsent(request, none -> new WaitingCall(--lastClaim, shard));
+        ClaimedUse use = request.claimedUse(request.targetAimedAt(locked));
+        submit(call.claim(locked, use, loop.now()), loop.now() + WaitingCall.LIFE_NS);
     }
 
     private void withdrawClaim(Request request) {
-        WaitingWrite write = waiting.isEmpty() ? null : waiting.remove(request);
-        if (write != null) submit(write.withdrawal(), loop.now() + WaitingWrite.LIFE_NS);
+        WaitingCall call = waiting.isEmpty() ? null : waiting.remove(request);
+        if (call != null) submit(call.withdrawal(), loop.now() + WaitingCall.LIFE_NS);
     }
 
     /** X9. A plain call has no place in the queue, which may never empty. So it gives way only for a while. */

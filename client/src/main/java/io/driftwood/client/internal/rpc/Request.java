@@ -3,6 +3,7 @@ package io.driftwood.client.internal.rpc;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -58,6 +59,10 @@ public abstract class Request {
 
     long deadlineNs;
     int retries;
+
+    /** The rank of the first lock that it has met, or 0. */
+    long firstLockRank;
+
     boolean overdue;
     boolean withdrawn;
 
@@ -153,6 +158,11 @@ public abstract class Request {
     /** The same, for locks whose holders have at most this rank. */
     protected boolean mayWaitForLocks(long rank) {
         return mayWait();
+    }
+
+    /** X9: what it claims of an object that it keeps finding locked. */
+    protected ClaimedUse claimedUse(long object) {
+        return writes ? ClaimedUse.WRITE : ClaimedUse.READ;
     }
 
     /** X9: whether its sender would rather join the queue for a claimed object than have it wait for a gap. */

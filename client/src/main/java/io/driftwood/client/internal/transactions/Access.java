@@ -2,10 +2,12 @@ package io.driftwood.client.internal.transactions;
 
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
+import java.util.Arrays;
 
 /**
  * One thing that a transaction checks or changes in an existing object, a channel or a named root. A reference that it
@@ -24,6 +26,28 @@ public sealed interface Access {
         return true;
     }
 
+    /** X9: what it claims of its object at the shard. */
+    default ClaimedUse use() {
+        return writes() ? ClaimedUse.WRITE : ClaimedUse.READ;
+    }
+
+    /** X9: a bit for each field that it touches. Fields may share a bit, which costs only a needless wait. */
+    default long fields() {
+        return -1L;
+    }
+
+    private static long refBit(int field) {
+        return 1L << field;
+    }
+
+    private static long longBit(int field) {
+        return 1L << (field + 24);
+    }
+
+    private static long bytesBit(int field) {
+        return 1L << (field + 48);
+    }
+
     /** A channel takes no part in what a transaction reads, queues for, or places its new objects beside. */
     default boolean isOnChannel() {
         return this instanceof Send || this instanceof Acknowledge || this instanceof ExpectLease;
@@ -32,6 +56,11 @@ public sealed interface Access {
     /** Whether it reads or changes fields.  */
     default boolean isOnFields() {
         return object() != Refs.NULL && !isOnChannel();
+    }
+
+    /** Whether a participant would lock its object against all others. It does not for an add, nor for the GROW that comes with one. */
+    default boolean excludesOthers() {
+        return isOnFields() && use().writes();
     }
 
     /** The least that it adds to a request. */
@@ -78,6 +107,16 @@ public sealed interface Access {
     /** Only this field of the object was read. */
     record ExpectRef(long object, int field, long value) implements Access {
         @Override
+        public long fields() {
+            return refBit(field);
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.READ_NO_LONG;
+        }
+
+        @Override
         public boolean writes() {
             return false;
         }
@@ -88,8 +127,85 @@ public sealed interface Access {
         }
     }
 
+    record ExpectLong(long object, int field, long value) implements Access {
+        @Override
+        public long fields() {
+            return longBit(field);
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.readOf(field);
+        }
+
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectLong(aimed(request), object, field, value);
+        }
+    }
+
+    record ExpectBytes(long object, int field, byte[] value) implements Access {
+        @Override
+        public long fields() {
+            return bytesBit(field);
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.READ_NO_LONG;
+        }
+
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public int minBytes() {
+            return value.length;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectBytes(aimed(request), object, field, value, 0, value.length);
+        }
+    }
+
+    /** X10: all that a refused add has shown of its field. */
+    record ExpectWithin(long object, int field, long least, long most) implements Access {
+        @Override
+        public long fields() {
+            return 0;
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.addTo(field);
+        }
+
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectWithin(aimed(request), object, field, least, most);
+        }
+    }
+
     /** Only this entry of a table, and its tag, were read. */
     record ExpectEntry(long object, long tag, byte[] key, long value) implements Access {
+        @Override
+        public long fields() {
+            return refBit(Arrays.hashCode(key));
+        }
+
         @Override
         public boolean writes() {
             return false;
@@ -104,6 +220,16 @@ public sealed interface Access {
 
     record ExpectType(long object, int type) implements Access {
         @Override
+        public long fields() {
+            return 0;
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.READ_NO_LONG;
+        }
+
+        @Override
         public boolean writes() {
             return false;
         }
@@ -116,6 +242,11 @@ public sealed interface Access {
 
     record SetRef(long object, int field, long stored) implements Access {
         @Override
+        public long fields() {
+            return refBit(field);
+        }
+
+        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.setRef(aimed(request), object, field, resolve(stored, blanks));
             noteStored(request, stored);
@@ -124,12 +255,45 @@ public sealed interface Access {
 
     record SetLong(long object, int field, long value) implements Access {
         @Override
+        public long fields() {
+            return longBit(field);
+        }
+
+        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.setLong(aimed(request), object, field, value);
         }
     }
 
+    /** X10: the sum must be within the bounds. */
+    record Add(long object, int field, long delta, long least, long most) implements Access {
+        @Override
+        public long fields() {
+            return longBit(field);
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.addTo(field);
+        }
+
+        @Override
+        public int minBytes() {
+            return 3 * Long.BYTES;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.addWithin(aimed(request), object, field, delta, least, most);
+        }
+    }
+
     record SetBytes(long object, int field, byte[] value) implements Access {
+        @Override
+        public long fields() {
+            return bytesBit(field);
+        }
+
         @Override
         public int minBytes() {
             return value.length;
@@ -142,6 +306,11 @@ public sealed interface Access {
     }
 
     record PutEntry(long object, byte[] key, int capacity, long stored) implements Access {
+        @Override
+        public long fields() {
+            return refBit(Arrays.hashCode(key));
+        }
+
         @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.setEntry(aimed(request), object, key, capacity, resolve(stored, blanks));
@@ -163,7 +332,18 @@ public sealed interface Access {
         }
     }
 
+    /** It comes with a write or an add, which says what the transaction queues for. */
     record Grow(long object, int refs, int longs, int blobs) implements Access {
+        @Override
+        public long fields() {
+            return 0;
+        }
+
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.READ_NO_LONG;
+        }
+
         @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.grow(aimed(request), object, refs, longs, blobs);

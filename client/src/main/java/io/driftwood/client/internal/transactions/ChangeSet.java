@@ -1,10 +1,13 @@
 package io.driftwood.client.internal.transactions;
 
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Refs;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * All that one attempt at a transaction asks of the cluster.
@@ -25,6 +28,14 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         for (Access write : writes) objects.add(write.object());
         objects.remove(Refs.NULL);
         return objects;
+    }
+
+    /** X9: all that it does with one of them. */
+    Optional<ClaimedUse> useOf(long object) {
+        return Stream.concat(reads.stream(), writes.stream())
+                .filter(access -> access.object() == object)
+                .map(Access::use)
+                .reduce(ClaimedUse::and);
     }
 
     /** The channels that it sends to. */

@@ -132,7 +132,9 @@ final class CommitPlan {
     /** The home takes no locks, so it had best be the shard where they would cost most. */
     private void chooseHome() {
         List<Access> writes = changes.writes();
-        int firstWritten = firstShard(writes, Access::isOnFields);
+        int firstWritten =
+                either(firstShard(writes, Access::excludesOthers), firstShard(writes, Access.Add.class::isInstance));
+        firstWritten = either(firstWritten, firstShard(writes, Access::isOnFields));
         int roots = firstShard(writes, CommitPlan::isOnRoot);
         mainShard = either(either(roots, firstShard(changes.reads(), CommitPlan::isOnRoot)), firstWritten);
         mainShard = either(mainShard, firstShard(changes.reads(), Access::isOnFields));

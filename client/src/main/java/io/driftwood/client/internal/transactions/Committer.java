@@ -16,6 +16,7 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
@@ -269,7 +270,7 @@ public final class Committer {
         void failed(CallFailure failure) {
             if (failure.kind() == Kind.HEAP_FULL && maySeekRoom() && plan.hasRoomElsewhere())
                 planAgain(mayPost, failure.message());
-            else if (abandon()) caller.failed(new CallFailure(failure.kind(), failure.message()));
+            else if (abandon()) caller.failed(failure.withNoEffect());
         }
 
         /** For half of its time, as a plain call does. An object may be too large for any shard. */
@@ -405,6 +406,11 @@ public final class Committer {
                 // Later than this, its own locks would be taken from it before it could commit (X7).
                 boolean hasTime = 4 * (loop.now() - startNs) < 3L * patienceGivenMs * MS;
                 return !abandoned && hasTime && new TransactionId(program.getAsInt(), number).rank() > rank;
+            }
+
+            @Override
+            protected ClaimedUse claimedUse(long object) {
+                return changes.useOf(object).orElse(super.claimedUse(object));
             }
 
             @Override

@@ -10,6 +10,7 @@ import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.ClaimRequest;
 import io.driftwood.client.internal.rpc.Dispatcher;
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -67,7 +68,7 @@ public final class Contention {
         private final LongSupplier deadlineNs;
 
         /** The objects and named roots that its attempts have used, and whether any wrote it. A body may go another way each time. */
-        private final Map<Long, Boolean> objects = new LinkedHashMap<>();
+        private final Map<Long, ClaimedUse> objects = new LinkedHashMap<>();
         /** The shards that may hold its claim. */
         private Set<Integer> claimedAt = Set.of();
 
@@ -126,7 +127,7 @@ public final class Contention {
             if (access.isOnChannel() || access instanceof Access.ExpectType) return;
             long claimed = access.claimed();
             if (objects.size() < Limit.CLAIMED_OBJECTS.max() || objects.containsKey(claimed))
-                objects.merge(claimed, access.writes(), Boolean::logicalOr);
+                objects.merge(claimed, access.use(), ClaimedUse::and);
         }
 
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
@@ -169,12 +170,12 @@ public final class Contention {
             void send() {
                 if (number == 0) number = ++lastNumber;
                 round = this;
-                Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
-                objects.forEach((object, writes) -> {
+                Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
+                objects.forEach((object, use) -> {
                     boolean isRoot = Refs.isName(object);
                     long location = isRoot ? object : forwarding.locationOf(object);
                     int at = isRoot ? selector.choose(Where.ROOTS) : Refs.shard(location);
-                    byShard.computeIfAbsent(at, shard -> new LinkedHashMap<>()).put(location, writes);
+                    byShard.computeIfAbsent(at, shard -> new LinkedHashMap<>()).put(location, use);
                 });
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
@@ -220,7 +221,7 @@ public final class Contention {
         private final class PartOfRound extends ClaimRequest {
             private final Round of;
 
-            PartOfRound(Round of, int shard, Map<Long, Boolean> there, long lifeMs) {
+            PartOfRound(Round of, int shard, Map<Long, ClaimedUse> there, long lifeMs) {
                 super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
             }

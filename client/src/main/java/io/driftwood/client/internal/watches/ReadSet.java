@@ -24,6 +24,10 @@ public record ReadSet(List<Condition> conditions, boolean isComplete) {
                 conditions.add(Condition.image(it.object(), it.bytes(), it.at(), it.size()));
             else if (read instanceof Access.ExpectRef it)
                 conditions.add(Condition.field(it.object(), it.field(), it.value()));
+            else if (read instanceof Access.ExpectLong it)
+                conditions.add(Condition.longField(it.object(), it.field(), it.value()));
+            else if (read instanceof Access.ExpectBytes it)
+                conditions.add(Condition.bytesField(it.object(), it.field(), it.value()));
             else if (read instanceof Access.ExpectEntry it)
                 conditions.add(Condition.entry(it.object(), it.key(), it.value()));
             // An object's type never changes.
@@ -35,6 +39,7 @@ public record ReadSet(List<Condition> conditions, boolean isComplete) {
 
     private static int workBytes(Access read) {
         if (read instanceof Access.ExpectImage it) return it.size();
+        if (read instanceof Access.ExpectBytes it) return it.value().length;
         return read instanceof Access.ExpectEntry it ? it.key().length : 0;
     }
 }

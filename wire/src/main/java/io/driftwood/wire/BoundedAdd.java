@@ -1,6 +1,4 @@
-package io.driftwood.shard.access;
-
-import io.driftwood.wire.Reader;
+package io.driftwood.wire;
 
 /** The last three operands of an {@link Op#ADD_WITHIN}. A sum that does not fit in a long is outside any bounds. */
 public record BoundedAdd(long delta, long least, long most) {
@@ -8,11 +6,11 @@ public record BoundedAdd(long delta, long least, long most) {
         return new BoundedAdd(in.i64(), in.i64(), in.i64());
     }
 
-    boolean isTooLowFrom(long value) {
+    public boolean isTooLowFrom(long value) {
         return overflows(value) ? delta < 0 : value + delta < least;
     }
 
-    boolean isTooHighFrom(long value) {
+    public boolean isTooHighFrom(long value) {
         return overflows(value) ? delta > 0 : value + delta > most;
     }
 

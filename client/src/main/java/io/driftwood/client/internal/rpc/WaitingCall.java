@@ -2,16 +2,17 @@ package io.driftwood.client.internal.rpc;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * X9: the claim of one write that keeps finding objects locked. Transactions that come later then queue behind it, so
- * the locks run out. It never waits for its own turn: it writes as soon as it can.
+ * X9: the claim of one request that keeps finding objects locked. Transactions that come later then queue behind it, so
+ * the locks run out. It never waits for its own turn: it runs as soon as it can.
  */
-final class WaitingWrite {
+final class WaitingCall {
     static final long LIFE_NS = 250 * MS;
 
     /** Negative, so that it is never a transaction's. */
@@ -24,7 +25,7 @@ final class WaitingWrite {
 
     private long timestamp;
 
-    WaitingWrite(long number, int shard) {
+    WaitingCall(long number, int shard) {
         this.number = number;
         this.shard = shard;
     }
@@ -33,11 +34,11 @@ final class WaitingWrite {
         return shard == other;
     }
 
-    Request claim(long locked, long nowNs) {
+    Request claim(long locked, ClaimedUse use, long nowNs) {
         metAtNs.values().removeIf(thenNs -> nowNs - thenNs > Limit.CLAIM_MS.max() * MS);
         if (metAtNs.size() < Limit.CLAIMED_OBJECTS.max() || metAtNs.containsKey(locked)) metAtNs.put(locked, nowNs);
-        Map<Long, Boolean> objects = new LinkedHashMap<>();
-        for (long object : metAtNs.keySet()) objects.put(object, true);
+        Map<Long, ClaimedUse> objects = new LinkedHashMap<>();
+        for (long object : metAtNs.keySet()) objects.put(object, use);
         return new ClaimRequest(shard, number, timestamp, LIFE_NS / MS, objects) {
             @Override
             protected void onReply(Reader in) {

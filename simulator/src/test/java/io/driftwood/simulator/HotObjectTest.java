@@ -1,0 +1,107 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.OutOfBoundsException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
+import io.driftwood.simulator.ContentionScene.Calls;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** X9 and X10: many callers at one object, in virtual time. Cell 0 is on one shard, and the vessel, cell 1, on another. */
+class HotObjectTest {
+    private final AtomicInteger attempts = new AtomicInteger();
+
+    @Test
+    void addersAndReadersOfAnotherFieldNeverRunTwice() {
+        try (var scene = new ContentionScene(2)) {
+            Ref vessel = widened(scene);
+            Calls books = scene.new Calls(heap -> heap.transact(tx -> tx.getLongAsync(vessel, 1)
+                            .thenCompose(_ -> tx.getLongAsync(vessel, 2))
+                            .thenCompose(_ -> book(scene, tx, Long.MAX_VALUE))))
+                    .by(64, 0);
+            scene.runFor(1);
+            assertEquals(books.done(), attempts.get());
+            assertEquals(books.done(), scene.await(heap(scene).getLong(vessel, 0)));
+        }
+    }
+
+    @Test
+    void aVesselIsFilledExactly() {
+        try (var scene = new ContentionScene(2)) {
+            AtomicInteger turnedAway = new AtomicInteger();
+            Calls books = scene.new Calls(heap -> heap.transact(tx -> book(scene, tx, 100))
+                            .exceptionallyCompose(failure -> failure instanceof OutOfBoundsException
+                                    ? completedFuture(turnedAway.incrementAndGet())
+                                    : CompletableFuture.failedFuture(failure)))
+                    .by(64, 0);
+            scene.runFor(1);
+            assertEquals(0, books.refused + books.unknown, books::toString);
+            assertEquals(100, books.done() - turnedAway.get());
+            for (Ref cell : scene.program.cells)
+                assertEquals(100, scene.await(heap(scene).getLong(cell, 0)));
+        }
+    }
+
+    @Test
+    void readersAndWritersGetThroughAdders() {
+        try (var scene = new ContentionScene(2)) {
+            Ref vessel = widened(scene);
+            Calls books = scene.new Calls(heap -> heap.transact(tx -> book(scene, tx, Long.MAX_VALUE))).atRate(1000);
+            Calls reads = scene.new Calls(heap -> heap.read(vessel)).by(1, 700 * MS);
+            Calls sets = scene.new Calls(heap -> heap.setLong(vessel, 1, 5)).by(1, 100 * MS);
+            Calls surveys = scene.new Calls(heap -> scene.program.transact(heap, 2, false)).by(1, 1000 * MS);
+            scene.runFor(4);
+            for (Calls calls : List.of(books, reads, sets, surveys)) {
+                assertEquals(0, calls.refused + calls.unknown, calls::toString);
+                assertTrue(calls.done() > 1, calls::toString);
+            }
+        }
+    }
+
+    /** The order is booked twice at once. The loser finds the vessel full, but there never was an unbooked order beside a full vessel. */
+    @Test
+    void aRefusalThatRestsOnAStaleReadingIsNotBelieved() {
+        try (var scene = new ContentionScene(2)) {
+            Ref order = scene.program.cells.getFirst();
+            List<Long> seen = new ArrayList<>();
+            scene.await(heap(scene)
+                    .transact(tx -> tx.getLongAsync(order, 0).thenCompose(booked -> {
+                        seen.add(booked);
+                        if (booked == 1) return completedFuture(0);
+                        return heap(scene)
+                                .transact(rival -> book(scene, rival, 1))
+                                .thenCompose(_ -> book(scene, tx, 1));
+                    })));
+            assertEquals(List.of(0L, 1L), seen);
+        }
+    }
+
+    private CompletableFuture<Integer> book(ContentionScene scene, Transaction tx, long capacity) {
+        tx.add(scene.program.cells.get(0), 0, 1);
+        // As the typed layer does for a field that a later version has added.
+        tx.grow(scene.program.cells.get(1), 0, 1, 0);
+        tx.add(scene.program.cells.get(1), 0, 1, 0, capacity);
+        return completedFuture(attempts.incrementAndGet());
+    }
+
+    private static Ref widened(ContentionScene scene) {
+        Ref vessel = scene.program.cells.get(1);
+        return scene.await(heap(scene).transact(tx -> {
+            tx.grow(vessel, 0, 3, 0);
+            return completedFuture(vessel);
+        }));
+    }
+
+    private static AsyncScope heap(ContentionScene scene) {
+        return scene.program.client.scope().async();
+    }
+}
