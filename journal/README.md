@@ -112,6 +112,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; blocking replans did 80% of the rate of futures, in one run |
 | [Several loops in a program](client-loops.md) | A scope stays on one loop, and one that has lent handles to another closes in two steps | One client can use several cores |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
+| [A busy client spaces its turns](lingering.md) | Linger for a quarter of a round trip, and keep a turn's work within the cache | An object that is touched again after 8 MB of others costs 130 ns |
 | [What a replan costs its client](client-cost.md) | Encode records straight into images, and have the JIT inline less | The compiler had 36% of a planner's core after 25 s of load |
 
 ## Speed and pauses

@@ -50,8 +50,11 @@ final class JobOptions {
     @Option(names = "--owners", description = "Has each planner keep to the orders on a few nodes.")
     boolean owners;
 
-    @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 0.")
-    int lingerUs;
+    @Option(
+            names = "--linger-us",
+            paramLabel = "US",
+            description = "How often a busy planner sends. Default: as its client sees fit.")
+    int lingerUs = -1;
 
     @Option(
             names = "--planner-loops",

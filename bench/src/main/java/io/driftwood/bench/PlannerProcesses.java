@@ -54,8 +54,9 @@ public final class PlannerProcesses implements AutoCloseable {
     public static void main(String[] args) throws InterruptedException {
         endWithParentOrFailure();
         Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
-        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS))
-                .loops(Integer.parseInt(args[5]));
+        int lingerUs = Integer.parseInt(args[4]);
+        if (lingerUs >= 0) options = options.linger(Duration.of(lingerUs, ChronoUnit.MICROS));
+        options = options.loops(Integer.parseInt(args[5]));
         Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
     }
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
 public final class Options {
     static final long NEVER = -1;
+
+    /** In place of a linger: the client chooses one for each turn. */
+    static final long ADAPTIVE = -1;
+
     private static final Duration MAX_LINGER = Duration.ofMillis(10);
     private static final int MAX_LOOPS = 16;
 
@@ -31,8 +35,7 @@ public final class Options {
     long leaseMs;
     Duration deadline = Duration.ofSeconds(5);
     Duration connectTimeout = Duration.ofSeconds(30);
-    /** Negative unless it has been chosen. */
-    long lingerNs;
+    long lingerNs = ADAPTIVE;
 
     Credentials credentials = Credentials.NONE;
     boolean closesAtExit = true;
@@ -148,12 +151,10 @@ public final class Options {
 
     /**
      * While many calls are in flight, packets leave at most this often, so that more calls share each. That saves CPU
-     * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits. The
-     * default is none: on a slow network, calls share packets in any case.
+     * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits.
      *
-     * <p>Up to 0.4 ms took a replan from 1.08 packets and 40 µs to 0.56 and 30. It is off because the median went from about
-     * 3.3 ms to 5, and callers who take turns lost a quarter of their rate (journal/planner-cpu.md). Turn it on when
-     * processor time is scarcer than latency.
+     * <p>Unless this is set, a client with over 32 requests in flight waits for up to a quarter of their round trip, and never for more
+     * than 0.4 ms (journal/lingering.md). Set zero if latency matters more than the processor time of the program and its nodes.
      */
     public Options linger(Duration linger) {
         if (linger.isNegative() || linger.compareTo(MAX_LINGER) > 0)

@@ -17,7 +17,7 @@ import org.springframework.boot.context.properties.source.MutuallyExclusiveConfi
  * @param deadline How long a call may take before it is refused or its outcome is unknown.
  * @param connectTimeout How long the application waits for the cluster when it starts.
  * @param lease Exactly how long the program may be silent before it expires. By default, the cluster decides.
- * @param linger How long calls may wait to share a packet while many are in flight. By default they do not.
+ * @param linger How long calls may wait to share a packet while many are in flight. By default the client chooses.
  * @param spin Whether a thread that is alone in making quick calls may stay awake between them, which halves their time.
  * @param loops The most loops that the client may use when it is busy. With more than one, callbacks may run at once.
  * @param credentials The "program" directory that "driftwood certs" makes. It turns on TLS.

@@ -255,6 +255,11 @@ public final class ProgramProtocol implements Actor {
         return sessions.isBusy();
     }
 
+    /** See {@link ShardSessions#lingerNs}. */
+    public long lingerNs() {
+        return sessions.lingerNs();
+    }
+
     public void readClock() {
         loop.readClock();
     }

@@ -167,7 +167,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
             locator.doubt();
             return;
         }
-        if (queues.release(mostNewWork)) loop.after(0, this::wake);
+        if (queues.release(mostNewWork)) {
+            sessions.hasWorkLeft = true;
+            loop.after(0, this::wake);
+        }
         for (SessionListener listener : listeners) listener.flush(leader);
         if (fence.isOwed() && queues.size() > 0) fence.send(leader);
         if (fence.isOwed() || isPaced()) return;
@@ -343,6 +346,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         laneOf(frame).answered(frame, header, outcomes.remaining(), loop.now());
         losses.replied(frame.number, frame.writes, header);
         if (frame.sendings != 1) return; // Karn's algorithm: the reply may be to any of the sendings.
+        sessions.inFlight.measured(frame.size(), loop.now() - frame.sentNs);
         locator.measured(loop.now() - frame.sentNs, header.bottleneck() != Bottleneck.NONE);
     }
 

@@ -64,6 +64,10 @@ public final class ShardSessions {
     final LoadShedder shedder;
 
     int offeredThisTurn;
+
+    /** Whether the latest flush has left new work for the next turn. */
+    boolean hasWorkLeft;
+
     private int newWorkThisTurn;
     private int newWorkATurn = MAX_NEW_WORK_A_TURN;
     private long turnBeganNs;
@@ -127,6 +131,11 @@ public final class ShardSessions {
         return byShard.find(shard);
     }
 
+    /** How long after the start of this turn the next should begin, so that more requests share each packet. */
+    public long lingerNs() {
+        return hasWorkLeft ? 0 : inFlight.lingerNs();
+    }
+
     /** Whether the program has many requests in flight. */
     public boolean isBusy() {
         return inFlight.isBusy();
@@ -153,6 +162,7 @@ public final class ShardSessions {
         // A turn that is long from taking calls in, and refusing them, is no shorter for doing fewer.
         newWorkATurn = Math.max(newWorkATurn, Math.min(MAX_NEW_WORK_A_TURN, offeredThisTurn / 8));
         offeredThisTurn = 0;
+        hasWorkLeft = false;
         inTurn = false;
         if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
         destinations.clear();

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.rpc;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,5 +15,29 @@ class RequestsInFlightTest {
         assertTrue(inFlight.isBusy());
         inFlight.resolved(90);
         assertFalse(inFlight.isBusy());
+    }
+
+    @Test
+    void aProgramWithFewNeverLingersHoweverSlowTheyAre() {
+        inFlight.measured(1024, 5_000_000);
+        inFlight.sent(32);
+        assertEquals(0, inFlight.lingerNs());
+    }
+
+    @Test
+    void manyLingerForAQuarterOfTheirRoundTripUpToALimit() {
+        inFlight.sent(1000);
+        inFlight.measured(1024, 200_000);
+        assertEquals(50_000, inFlight.lingerNs());
+        inFlight.measured(1024, 50_000_000);
+        assertEquals(400_000, inFlight.lingerNs());
+    }
+
+    @Test
+    void oneVerySlowAnswerHardlyLengthensTheLinger() {
+        inFlight.sent(1000);
+        inFlight.measured(1024, 200_000);
+        inFlight.measured(1, 3_000_000_000L);
+        assertTrue(inFlight.lingerNs() < 55_000);
     }
 }
