@@ -34,6 +34,15 @@ public final class ShardSessions {
 
     private static final long FULL_TURN_NS = 15 * MS;
 
+    /**
+     * What a turn of more than this makes is out of the cache by the time that it is answered, and then costs twice as much. So such a
+     * turn lessens the new work too, but only to what still fills a frame for each shard.
+     */
+    private static final long CACHED_TURN_NS = MS;
+
+    private static final int MIN_CACHED_WORK = 64;
+    private static final int MIN_CACHED_WORK_PER_SHARD = 8;
+
     /** Two nodes taken for one cost only a packet. */
     private static final int NODE_MASK = 4095;
 
@@ -157,11 +166,18 @@ public final class ShardSessions {
         return destinations.get(node & NODE_MASK);
     }
 
-    public void flush() {
-        if (loop.now() - turnBeganNs > FULL_TURN_NS) newWorkATurn = Math.max(MIN_NEW_WORK_A_TURN, newWorkATurn / 2);
+    private void limitNewWork(long turnNs) {
+        int cached = Math.max(MIN_CACHED_WORK, MIN_CACHED_WORK_PER_SHARD * watched.size());
+        if (turnNs > FULL_TURN_NS) newWorkATurn = Math.max(MIN_NEW_WORK_A_TURN, newWorkATurn / 2);
+        else if (turnNs > CACHED_TURN_NS && newWorkATurn > cached)
+            newWorkATurn = Math.max(cached, newWorkATurn * 7 / 8);
         // A turn that is long from taking calls in, and refusing them, is no shorter for doing fewer.
         newWorkATurn = Math.max(newWorkATurn, Math.min(MAX_NEW_WORK_A_TURN, offeredThisTurn / 8));
         offeredThisTurn = 0;
+    }
+
+    public void flush() {
+        limitNewWork(loop.now() - turnBeganNs);
         hasWorkLeft = false;
         inTurn = false;
         if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
