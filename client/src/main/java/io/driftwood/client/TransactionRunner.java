@@ -1,4 +1,5 @@
 package io.driftwood.client;
+import io.driftwood.client.internal.common.CallFailure;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
@@ -164,12 +165,12 @@ final class TransactionRunner<T extends @Nullable Object> {
         long tookNs = Math.max(0, nowNs() - attemptStartNs);
         String why = String.valueOf(conflict.getMessage());
         CallFuture<Void> turn = new CallFuture<>();
-        committing.start(() -> committing.program.awaitTurn(loser, wanted, tookNs, why, turn), turn);
+        committing.start(() -> committing.program.awaitTurn(loser, wanted, conflict.obstacle, tookNs, why, turn), turn);
         return turn;
     }
 
     private void withdrawClaim() {
-        if (contender != null) committing.start(contender::withdraw, new CallFuture<>());
+        if (contender != null) committing.start(contender::leave, new CallFuture<>());
     }
 
     private void commitOnFirstLoop() {
@@ -282,7 +283,10 @@ final class TransactionRunner<T extends @Nullable Object> {
             committing.start(
                     CallListener.Kind.COMMIT,
                     () -> {
-                        if (!holder.holdAll(tx.borrowed())) committed.failed(HandleOwner.CLOSED);
+                        // One that will not run again can't wait for a turn, so it takes its chance.
+                        CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
+                        if (queued != null) committed.failed(queued);
+                        else if (!holder.holdAll(tx.borrowed())) committed.failed(HandleOwner.CLOSED);
                         else
                             holder.engine.program.commit(
                                     changes,

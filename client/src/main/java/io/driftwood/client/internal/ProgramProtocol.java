@@ -1,4 +1,5 @@
 package io.driftwood.client.internal;
+import io.driftwood.client.internal.common.Obstacle;
 
 import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.HeldMessages;
@@ -143,9 +144,9 @@ public final class ProgramProtocol implements Actor {
         admin = new AdminClient(loop, encoder, maps);
 
         var pools = new BlankPools(loop, dispatcher, roots);
-        committer = new Committer(
-                loop, dispatcher, selector, forwarding, pools, this::id, first == null ? null : first.committer);
         contention = new Contention(loop, dispatcher, selector, forwarding);
+        committer = new Committer(
+                loop, dispatcher, selector, forwarding, pools, contention, this::id, first == null ? null : first.committer);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(
@@ -358,9 +359,14 @@ public final class ProgramProtocol implements Actor {
         return contention.new Contender(deadlineNs);
     }
 
+    /** See {@link Contention#outOfTurn}. */
+    public @Nullable CallFailure outOfTurn(ChangeSet changes, @Nullable Contender contender) {
+        return contention.outOfTurn(changes, contender);
+    }
+
     /** See {@link Contender#awaitTurn}. */
-    public void awaitTurn(Contender contender, @Nullable ChangeSet lost, long tookNs, String why, Caller<Void> caller) {
-        if (isRunning(caller)) contender.awaitTurn(lost, tookNs, why, caller);
+    public void awaitTurn(Contender contender, @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> caller) {
+        if (isRunning(caller)) contender.awaitTurn(lost, obstacle, tookNs, why, caller);
     }
 
     @Override

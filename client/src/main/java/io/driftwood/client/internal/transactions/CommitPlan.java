@@ -30,6 +30,7 @@ final class CommitPlan {
     private final NewObjects created;
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
+    private final Contention contention;
     private Portion atHome;
 
     /** The other shards whose existing objects take part, in ascending order. */
@@ -81,7 +82,8 @@ final class CommitPlan {
         }
     }
 
-    CommitPlan(ChangeSet changes, ShardSelector selector, ForwardingCache forwarding) {
+    CommitPlan(ChangeSet changes, ShardSelector selector, ForwardingCache forwarding, Contention contention) {
+        this.contention = contention;
         this.changes = changes;
         this.created = changes.created();
         this.selector = selector;
@@ -141,6 +143,8 @@ final class CommitPlan {
 
         // A change of a root cannot be prepared, and a prepared send holds up the channel's other senders.
         home = either(roots, firstShard(writes, Access.Send.class::isInstance));
+        Access hot = contention.hottest(writes);
+        if (hot != null) home = either(home, shardOf(hot));
         if (firstWritten == ShardSelector.NONE) home = either(home, firstShard(writes, Access::isOnChannel));
         home = either(either(home, mainShard), firstShard(changes.reads(), Access::isOnChannel));
     }

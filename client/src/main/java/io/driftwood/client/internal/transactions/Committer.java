@@ -1,4 +1,5 @@
 package io.driftwood.client.internal.transactions;
+import io.driftwood.client.internal.common.Obstacle;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import static java.util.Objects.requireNonNull;
@@ -49,6 +50,7 @@ public final class Committer {
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final BlankPools pools;
+    private final Contention contention;
     private final IntSupplier program;
     /**
      * X7: all of a program's loops share it. A home that aborts one number refuses every lower one of that program's for good, so a
@@ -70,6 +72,7 @@ public final class Committer {
             ShardSelector selector,
             ForwardingCache forwarding,
             BlankPools pools,
+            Contention contention,
             IntSupplier program,
             @Nullable Committer first) {
         this.program = program;
@@ -79,6 +82,7 @@ public final class Committer {
         this.selector = selector;
         this.forwarding = forwarding;
         this.pools = pools;
+        this.contention = contention;
     }
 
     /**
@@ -194,7 +198,7 @@ public final class Committer {
             this.deadlineNs = deadlineNs;
             this.trace = trace;
             this.caller = caller;
-            this.plan = new CommitPlan(changes, selector, forwarding);
+            this.plan = new CommitPlan(changes, selector, forwarding, contention);
         }
 
         void start(boolean posting) {
@@ -270,7 +274,16 @@ public final class Committer {
         void failed(CallFailure failure) {
             if (failure.kind() == Kind.HEAP_FULL && maySeekRoom() && plan.hasRoomElsewhere())
                 planAgain(mayPost, failure.message());
-            else if (abandon()) caller.failed(failure.withNoEffect());
+            else if (abandon()) giveUp(failure);
+        }
+
+        private void giveUp(CallFailure failure) {
+            if (plan.takesLocks()) contention.lost(changes, failure.obstacle());
+            caller.failed(failure.withNoEffect());
+        }
+
+        private void failedAt(int shard, CallFailure failure) {
+            failed(failure.kind() == Kind.CONFLICT ? failure.at(new Obstacle.AtShard(shard, failure == Contention.QUEUEING)) : failure);
         }
 
         /** For half of its time, as a plain call does. An object may be too large for any shard. */
@@ -296,7 +309,7 @@ public final class Committer {
             dispatcher.submit(new Abort(shard, number), loop.now() + ABORT_NS);
         }
 
-        private void declined(Outcome outcome) {
+        private void declined(int shard, Outcome outcome) {
             switch (outcome) {
                 case MOVED -> moved();
                 case OUTBOX_FULL -> planAgain(false, "shard " + plan.home + " has too much to deliver");
@@ -305,9 +318,9 @@ public final class Committer {
                     failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
                 }
                 case CLAIMED ->
-                    failed(new CallFailure(Kind.CONFLICT, "other transactions were queueing for one of its objects"));
+                    failedAt(shard, Contention.QUEUEING);
                 default ->
-                    failed(new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
+                    failedAt(shard, new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
             }
         }
 
@@ -425,7 +438,7 @@ public final class Committer {
 
             @Override
             protected void onDeclined(Outcome outcome) {
-                declined(outcome);
+                declined(shard, outcome);
             }
         }
 
@@ -462,7 +475,7 @@ public final class Committer {
 
             @Override
             protected void onFailure(CallFailure failure) {
-                failed(failure);
+                failedAt(shard, failure);
             }
 
             /** Before the deciding write, a late answer can only be a vote. */
@@ -487,6 +500,10 @@ public final class Committer {
                 // By the two rounds that it has just taken. Others would otherwise pay for an abort long ago.
                 long enoughMs = Math.max(MIN_PATIENCE_MS, ROUNDS_OF_PATIENCE * (loop.now() - startNs) / 2 / MS);
                 if (plan.takesLocks()) patienceMs = (int) Math.min(patienceMs, enoughMs);
+                if (contender != null) {
+                    contention.committedIn(loop.now() - startNs);
+                    contender.leave();
+                }
                 caller.done(blanks);
             }
 
@@ -497,7 +514,7 @@ public final class Committer {
                 // cycle sooner.
                 if (failure.kind() == Kind.CONFLICT && !failure.mayHaveRun() && firstRound.isEmpty()) giveBack();
                 if (failure.mayHaveRun() && !changes.onlyReads()) caller.failed(failure);
-                else failed(failure);
+                else failedAt(shard, failure);
             }
 
             @Override

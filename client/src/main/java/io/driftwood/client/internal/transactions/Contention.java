@@ -1,4 +1,5 @@
 package io.driftwood.client.internal.transactions;
+import io.driftwood.client.internal.common.Obstacle;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
@@ -24,8 +25,18 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * X9: what transactions do between a conflict and their next attempt. At first they wait a random time. But optimism is
- * unfair, since the quick always beat the slow. So one that keeps losing claims its objects, and waits for its turn at them.
+ * X9: what transactions do between a conflict and their next attempt.
+ *
+ * <ol>
+ *   <li>One that loses joins its loop's {@link OwnQueues}, for the objects that it used at the shard which turned it down. From then on
+ *       a commit of that loop that would make it lose again is not sent, and joins the queue too.
+ *   <li>That shard becomes the home of the loop's commits that write those objects ({@link HotObjects}).
+ *   <li>One that loses in its turn has rivals in other programs, and waits a random time.
+ *   <li>But optimism is unfair, since the quick always beat the slow. So one that keeps losing claims its objects at their shards, and
+ *       waits for its turn there. By step 1, each loop has only one claimant for a field.
+ * </ol>
+ *
+ * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
  */
 public final class Contention {
     /** With fewer, objects would stand idle while their claimants queue for others (journal/contention.md). */
@@ -43,12 +54,23 @@ public final class Contention {
     private static final long MIN_LIFE_MS = 50;
     private static final long MAX_LIFE_MS = Limit.CLAIM_MS.max();
 
+    static final CallFailure QUEUEING =
+            new CallFailure(CallFailure.Kind.CONFLICT, "other transactions were queueing for one of its objects");
+
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
     private long lastNumber;
+    private final OwnQueues queues = new OwnQueues();
+    private final HotObjects hot = new HotObjects();
+    private final HotObjects queuedFor = new HotObjects();
+
+    /** How long the last two contenders' commits took. One that has only queued knows no pace of its own. */
+    private final long[] commitNs = new long[2];
+
+    static final int X = Integer.getInteger("x", 0);
 
     public Contention(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ForwardingCache forwarding) {
         this.selector = selector;
@@ -60,6 +82,42 @@ public final class Contention {
 
     public void end(CallFailure why) {
         for (Contender contender : List.copyOf(waiting)) contender.stopWaiting(why);
+    }
+
+    /** Step 1. Null if the commit may be sent. */
+    public @Nullable CallFailure outOfTurn(ChangeSet changes, @Nullable Contender contender) {
+        if (contender != null && contender.hasTurn()) return null;
+        Access write = queues.outOfTurn(changes.writes(), contender == null ? null : contender.place);
+        if (write == null) return null;
+        Obstacle queue = new Obstacle.OwnQueue(write.claimed());
+        lost(changes, queue);
+        return QUEUEING.at(queue);
+    }
+
+    void committedIn(long tookNs) {
+        commitNs[0] = commitNs[1];
+        commitNs[1] = tookNs;
+    }
+
+    /** Step 2. */
+    void lost(ChangeSet changes, @Nullable Obstacle obstacle) {
+        for (Access write : changes.writes())
+            if (write.excludesOthers() && isAt(obstacle, write)) hot.lostAt(write.object(), loop.now());
+    }
+
+    @Nullable
+    Access hottest(List<Access> writes) {
+        if ((X & 1) != 0) return null;
+        return hot.hottest(writes, loop.now());
+    }
+
+    private boolean isAt(@Nullable Obstacle obstacle, Access access) {
+        if (obstacle instanceof Obstacle.OwnQueue queue) return queue.object() == access.claimed();
+        return obstacle instanceof Obstacle.AtShard at && at.shard() == shardOf(access.claimed());
+    }
+
+    private int shardOf(long claimed) {
+        return Refs.isName(claimed) ? selector.choose(Where.ROOTS) : Refs.shard(forwarding.locationOf(claimed));
     }
 
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
@@ -77,6 +135,10 @@ public final class Contention {
         private long timestamp;
 
         private int conflicts;
+
+        /** Those that a shard has found. The others never left the program. */
+        private int losses;
+
         private long attemptNs;
         /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
         private long paceNs;
@@ -85,6 +147,11 @@ public final class Contention {
         private String conflict = "";
         private @Nullable Caller<Void> caller;
         private @Nullable Round round;
+
+        private final OwnQueues.Waiter place = new OwnQueues.Waiter();
+
+        /** It rises whenever the transaction begins or ends a wait or a turn, which voids the timer of the one before. */
+        private int phase;
 
         public Contender(LongSupplier deadlineNs) {
             this.deadlineNs = deadlineNs;
@@ -95,27 +162,85 @@ public final class Contention {
          *
          * @param lost what the attempt wanted, if it came as far as a commit
          */
-        public void awaitTurn(@Nullable ChangeSet lost, long tookNs, String why, Caller<Void> next) {
+        public void awaitTurn(@Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
             paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
             attemptNs = tookNs;
             conflict = why;
             caller = next;
             waiting.add(this);
+            if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
+            if ((X & 2) != 0 && obstacle instanceof Obstacle.AtShard at && at.isQueue() && lost != null && ((X & 64) == 0 || queuedFor.hottest(lost.writes(), loop.now()) != null)) losses += 4;
             if (lost != null) {
-                lost.writes().forEach(this::note);
-                lost.reads().forEach(this::note);
+                for (Access write : lost.writes()) note(write, obstacle);
+                for (Access read : lost.reads()) note(read, obstacle);
             }
-            boolean isPressed = deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * tookNs;
-            boolean claims = (conflicts >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasTurn()) && !objects.isEmpty();
-            long waitNs = claims ? 0 : loop.random().nextLong(2 * paceNs);
-            if (!hasTimeAfter(waitNs)) stopWaiting(outOfTime());
-            else if (claims) new Round(true).send();
-            else loop.after(waitNs, () -> stopWaiting(null));
+            queues.join(place);
+            int wait = ++phase;
+            // One that has its turn at the shards is ahead of its own program's others, who may be waiting behind it there.
+            if (hasTurn() || queues.ahead(place) == null) {
+                beginTurn((X & 4) != 0 && losses < 2 ? 0 : loop.random().nextLong(2 * paceNs));
+                return;
+            }
+            moveUp(wait);
+            loop.after(Math.max(0, spareNs()), () -> {
+                if (phase == wait) stopWaiting(outOfTime());
+            });
+        }
+
+        private void moveUp(int wait) {
+            if (phase != wait) return;
+            OwnQueues.Waiter ahead = queues.ahead(place);
+            if (ahead == null) beginTurn(0);
+            else ahead.whenGone(() -> moveUp(wait));
+        }
+
+        private void beginTurn(long backOffNs) {
+            boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
+            boolean claims = (losses >= Integer.getInteger("c", CONFLICTS_BEFORE_CLAIMING) || isPressed || hasTurn()) && !objects.isEmpty();
+            phase++;
+            if (!hasTimeAfter(claims ? 0 : backOffNs)) {
+                stopWaiting(outOfTime());
+            } else if (claims) {
+                new Round(true).send();
+            } else if (backOffNs == 0) {
+                stopWaiting(null);
+            } else {
+                keepTurn();
+                loop.after(backOffNs, () -> stopWaiting(null));
+            }
+        }
+
+        /** For as long as a claim would last. */
+        private void keepTurn() {
+            int turn = ++phase;
+            loop.after(((X & 8) != 0 ? lifeMs() : MAX_LIFE_MS / 2) * MS, () -> {
+                if (phase == turn) leaveQueues();
+            });
+        }
+
+        private long lifeMs() {
+            return Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
+        }
+
+        /** Those behind go on in a task of their own, since each of thousands may have run out of time, and wake the next. */
+        private void leaveQueues() {
+            phase++;
+            for (Runnable next : queues.leave(place)) loop.after(0, next);
+        }
+
+        /** The transaction has ended, or goes on elsewhere. */
+        public void leave() {
+            withdraw();
+            leaveQueues();
         }
 
         /** A commit that begins at the last moment would turn a plain refusal into an unknown outcome. */
         boolean hasTimeAfter(long waitNs) {
-            return waitNs + 2 * Math.max(MS, paceNs) < deadlineNs.getAsLong() - loop.now();
+            return waitNs < spareNs();
+        }
+
+        private long spareNs() {
+            return deadlineNs.getAsLong() - loop.now() - 2 * Math.max(MS, Math.max(paceNs, Math.min(commitNs[0], commitNs[1])));
         }
 
         CallFailure outOfTime() {
@@ -123,11 +248,12 @@ public final class Contention {
                     "the transaction has no time left for another attempt, after " + conflicts + ": " + conflict);
         }
 
-        private void note(Access access) {
+        private void note(Access access, @Nullable Obstacle obstacle) {
             if (access.isOnChannel() || access instanceof Access.ExpectType) return;
             long claimed = access.claimed();
-            if (objects.size() < Limit.CLAIMED_OBJECTS.max() || objects.containsKey(claimed))
-                objects.merge(claimed, access.use(), ClaimedUse::and);
+            if (objects.size() == Limit.CLAIMED_OBJECTS.max() && !objects.containsKey(claimed)) return;
+            objects.merge(claimed, access.use(), ClaimedUse::and);
+            if ((X & 32) == 0 && (isAt(obstacle, access) || (X & 16) != 0)) queues.want(place, access);
         }
 
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
@@ -136,7 +262,7 @@ public final class Contention {
         }
 
         /** Lets the next in each queue go on. If this is lost, the claim lapses. */
-        public void withdraw() {
+        void withdraw() {
             for (int shard : claimedAt) withdrawFrom(shard);
             claimedAt = Set.of();
             round = null;
@@ -150,10 +276,14 @@ public final class Contention {
             Caller<Void> next = caller;
             caller = null;
             waiting.remove(this);
-            if (failure != null) withdraw();
+            if (failure != null) leave();
             if (next == null) return;
-            if (failure == null) next.done(null);
-            else next.failed(failure);
+ if (failure != null) {
+                next.failed(failure);
+                return;
+            }
+            keepTurn();
+            if (!next.done(null)) leave();
         }
 
         /** Makes or renews the claim at each of its shards, and learns how far it is from the front. */
@@ -172,18 +302,16 @@ public final class Contention {
                 round = this;
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
                 objects.forEach((object, use) -> {
-                    boolean isRoot = Refs.isName(object);
-                    long location = isRoot ? object : forwarding.locationOf(object);
-                    int at = isRoot ? selector.choose(Where.ROOTS) : Refs.shard(location);
-                    byShard.computeIfAbsent(at, shard -> new LinkedHashMap<>()).put(location, use);
+                    long location = Refs.isName(object) ? object : forwarding.locationOf(object);
+                    byShard.computeIfAbsent(shardOf(object), shard -> new LinkedHashMap<>()).put(location, use);
                 });
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
                 unanswered = byShard.size();
-                long lifeMs = Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
+                keepTurn();
                 byShard.forEach((shard, there) -> {
                     if (round == this)
-                        dispatcher.submit(new PartOfRound(this, shard, there, lifeMs), deadlineNs.getAsLong());
+                        dispatcher.submit(new PartOfRound(this, shard, there, lifeMs()), deadlineNs.getAsLong());
                 });
             }
 
@@ -220,15 +348,20 @@ public final class Contention {
 
         private final class PartOfRound extends ClaimRequest {
             private final Round of;
+private final Map<Long, ClaimedUse> there;
 
             PartOfRound(Round of, int shard, Map<Long, ClaimedUse> there, long lifeMs) {
                 super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
+this.there = there;
             }
 
             @Override
             protected void onReply(Reader in) {
-                of.answered(in.i64(), in.i32());
+                long proposed = in.i64();
+ int turns = in.i32();
+ if (turns >= Integer.getInteger("t", 3)) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
+ of.answered(proposed, turns);
             }
 
             @Override
