@@ -1,8 +1,8 @@
 package io.driftwood.client;
-import io.driftwood.client.internal.common.CallFailure;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.Access;

@@ -10,10 +10,12 @@ import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.ContentionScene.Calls;
+import io.driftwood.simulator.ContentionScene.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** X9 and X10: many callers at one object, in virtual time. Cell 0 is on one shard, and the vessel, cell 1, on another. */
@@ -65,6 +67,55 @@ class HotObjectTest {
                 assertTrue(calls.done() > 1, calls::toString);
             }
         }
+    }
+
+    /** A newcomer's first attempt never leaves its program, and its second has its turn. */
+    @Test
+    void callersOfOneProgramTakeTurnsAtACounterAndRunAtMostTwice() {
+        try (var scene = new ContentionScene(1, MS / 4, 1)) {
+            Calls counts = scene.new Calls(heap -> heap.transact(tx -> count(scene.program, tx))).by(256, 0);
+            scene.runFor(2);
+            assertEquals(0, counts.refused + counts.unknown, counts::toString);
+            assertTrue(attempts.get() <= 2 * counts.done(), () -> attempts + " attempts: " + counts);
+            assertEquals(counts.done(), scene.await(heap(scene).getLong(scene.program.cells.getFirst(), 0)));
+        }
+    }
+
+    @Test
+    void programsThatHaveLatelyQueuedDoSoAgainAtTheirFirstConflict() {
+        try (var scene = new ContentionScene(1, MS, 1)) {
+            List<Program> programs = IntStream.range(0, 12)
+                    .mapToObj(i -> scene.new Program("p" + i, 1))
+                    .toList();
+            List<Calls> all = programs.stream()
+                    .map(each -> scene.new Calls(each, heap -> heap.transact(tx -> count(each, tx))).by(1, 0))
+                    .toList();
+            scene.runFor(2);
+            int done = all.stream().mapToInt(Calls::done).sum();
+            assertTrue(attempts.get() < 3 * done, () -> attempts + " attempts for " + done);
+        }
+    }
+
+    @Test
+    void aBodyThatStallsInItsTurnHoldsItsOwnProgramUpOnlyBriefly() {
+        try (var scene = new ContentionScene(1)) {
+            Ref cell = scene.program.cells.getFirst();
+            var _ = heap(scene)
+                    .transact(tx -> count(scene.program, tx)
+                            .thenCompose(_ -> attempts.get() == 1
+                                    ? heap(scene).getAndAdd(cell, 0, 1)
+                                    : new CompletableFuture<Long>()));
+            assertTrue(scene.world.runUntil(() -> attempts.get() == 2, 1000 * MS));
+            Calls others = scene.new Calls(heap -> scene.program.transact(heap, 1, true)).by(1, 0);
+            scene.runFor(1);
+            assertTrue(others.percentileMs(100) > 150, () -> "it had no turn: " + others);
+            assertTrue(others.percentileMs(100) < 600 && others.refused == 0, others::toString);
+        }
+    }
+
+    private CompletableFuture<Void> count(Program program, Transaction tx) {
+        attempts.incrementAndGet();
+        return program.visit(tx, program.cells, true);
     }
 
     /** The order is booked twice at once. The loser finds the vessel full, but there never was an unbooked order beside a full vessel. */

@@ -1,5 +1,4 @@
 package io.driftwood.client.internal;
-import io.driftwood.client.internal.common.Obstacle;
 
 import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.HeldMessages;
@@ -9,6 +8,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.Milestones;
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.lease.Lease;
 import io.driftwood.client.internal.roots.BlankPools;
@@ -146,7 +146,14 @@ public final class ProgramProtocol implements Actor {
         var pools = new BlankPools(loop, dispatcher, roots);
         contention = new Contention(loop, dispatcher, selector, forwarding);
         committer = new Committer(
-                loop, dispatcher, selector, forwarding, pools, contention, this::id, first == null ? null : first.committer);
+                loop,
+                dispatcher,
+                selector,
+                forwarding,
+                pools,
+                contention,
+                this::id,
+                first == null ? null : first.committer);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(
@@ -365,7 +372,13 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link Contender#awaitTurn}. */
-    public void awaitTurn(Contender contender, @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> caller) {
+    public void awaitTurn(
+            Contender contender,
+            @Nullable ChangeSet lost,
+            @Nullable Obstacle obstacle,
+            long tookNs,
+            String why,
+            Caller<Void> caller) {
         if (isRunning(caller)) contender.awaitTurn(lost, obstacle, tookNs, why, caller);
     }
 

@@ -3,7 +3,7 @@ package io.driftwood.client.internal.common;
 /** What kept a commit from happening, as far as the program can tell. */
 public sealed interface Obstacle {
     /** A guard, a lock or a claim at this shard. It does not say which. */
-    record AtShard(int shard, boolean isQueue) implements Obstacle {}
+    record AtShard(int shard) implements Obstacle {}
 
     /** X9: others of this program's transactions are queueing for the object. */
     record OwnQueue(long object) implements Obstacle {}

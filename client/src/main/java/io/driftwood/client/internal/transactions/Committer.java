@@ -1,5 +1,4 @@
 package io.driftwood.client.internal.transactions;
-import io.driftwood.client.internal.common.Obstacle;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.CallFailure.Kind;
 import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.roots.BlankPools;
 import io.driftwood.client.internal.roots.RootSet;
@@ -283,7 +283,7 @@ public final class Committer {
         }
 
         private void failedAt(int shard, CallFailure failure) {
-            failed(failure.kind() == Kind.CONFLICT ? failure.at(new Obstacle.AtShard(shard, failure == Contention.QUEUEING)) : failure);
+            failed(failure.kind() == Kind.CONFLICT ? failure.at(new Obstacle.AtShard(shard)) : failure);
         }
 
         /** For half of its time, as a plain call does. An object may be too large for any shard. */
@@ -317,10 +317,11 @@ public final class Committer {
                     patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
                     failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
                 }
-                case CLAIMED ->
-                    failedAt(shard, Contention.QUEUEING);
+                case CLAIMED -> failedAt(shard, Contention.QUEUEING);
                 default ->
-                    failedAt(shard, new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
+                    failedAt(
+                            shard,
+                            new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
             }
         }
 

@@ -1,10 +1,10 @@
 package io.driftwood.client.internal.transactions;
-import io.driftwood.client.internal.common.Obstacle;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
@@ -30,10 +30,12 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>One that loses joins its loop's {@link OwnQueues}, for the objects that it used at the shard which turned it down. From then on
  *       a commit of that loop that would make it lose again is not sent, and joins the queue too.
- *   <li>That shard becomes the home of the loop's commits that write those objects ({@link HotObjects}).
+ *   <li>That shard becomes the home of the loop's commits that write those objects ({@link HotObjects}), wherever they come in the body. A
+ *       participant would lock them for two rounds and a delivery, and the home locks nothing.
  *   <li>One that loses in its turn has rivals in other programs, and waits a random time.
  *   <li>But optimism is unfair, since the quick always beat the slow. So one that keeps losing claims its objects at their shards, and
- *       waits for its turn there. By step 1, each loop has only one claimant for a field.
+ *       waits for its turn there. So, at once, does one whose loop has lately found a long queue there.
+ *       By step 1, each loop has only one claimant for a field.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -44,6 +46,9 @@ public final class Contention {
 
     /** Those conflicts and their waits take about seven attempts' time. With less than this many left, it claims at once. */
     private static final int ATTEMPTS_TO_SPARE = 16;
+
+    /** A shorter queue is often a passing one, which newcomers that claimed at once would keep standing. */
+    private static final int LONG_QUEUE_TURNS = 3;
 
     /** A turn is a read, two writes, and the asking. Each is about as long as a round of claims. */
     private static final long ROUNDS_PER_TURN = 4;
@@ -69,8 +74,6 @@ public final class Contention {
 
     /** How long the last two contenders' commits took. One that has only queued knows no pace of its own. */
     private final long[] commitNs = new long[2];
-
-    static final int X = Integer.getInteger("x", 0);
 
     public Contention(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ForwardingCache forwarding) {
         this.selector = selector;
@@ -107,7 +110,6 @@ public final class Contention {
 
     @Nullable
     Access hottest(List<Access> writes) {
-        if ((X & 1) != 0) return null;
         return hot.hottest(writes, loop.now());
     }
 
@@ -139,6 +141,9 @@ public final class Contention {
         /** Those that a shard has found. The others never left the program. */
         private int losses;
 
+        /** Its loop has lately stood in a long queue for one of its objects, so attempts out of turn would be wasted. */
+        private boolean expectsQueue;
+
         private long attemptNs;
         /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
         private long paceNs;
@@ -162,23 +167,26 @@ public final class Contention {
          *
          * @param lost what the attempt wanted, if it came as far as a commit
          */
-        public void awaitTurn(@Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
+        public void awaitTurn(
+                @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
             paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
             attemptNs = tookNs;
             conflict = why;
             caller = next;
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
-            if ((X & 2) != 0 && obstacle instanceof Obstacle.AtShard at && at.isQueue() && lost != null && ((X & 64) == 0 || queuedFor.hottest(lost.writes(), loop.now()) != null)) losses += 4;
             if (lost != null) {
                 for (Access write : lost.writes()) note(write, obstacle);
                 for (Access read : lost.reads()) note(read, obstacle);
+                expectsQueue |= queuedFor.hottest(lost.writes(), loop.now()) != null;
             }
             queues.join(place);
             int wait = ++phase;
-            // One that has its turn at the shards is ahead of its own program's others, who may be waiting behind it there.
+            // One that has its turn at the shards is ahead of its own program's others, who may be waiting behind it
+            // there.
             if (hasTurn() || queues.ahead(place) == null) {
-                beginTurn((X & 4) != 0 && losses < 2 ? 0 : loop.random().nextLong(2 * paceNs));
+                // After a first loss the winner has gone, and its own program's others will queue behind it.
+                beginTurn(obstacle != null && losses < 2 ? 0 : loop.random().nextLong(2 * paceNs));
                 return;
             }
             moveUp(wait);
@@ -196,7 +204,8 @@ public final class Contention {
 
         private void beginTurn(long backOffNs) {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
-            boolean claims = (losses >= Integer.getInteger("c", CONFLICTS_BEFORE_CLAIMING) || isPressed || hasTurn()) && !objects.isEmpty();
+            boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || expectsQueue;
+            boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
             if (!hasTimeAfter(claims ? 0 : backOffNs)) {
                 stopWaiting(outOfTime());
@@ -210,10 +219,10 @@ public final class Contention {
             }
         }
 
-        /** For as long as a claim would last. */
+        /** At least as long as a claim would last. Only its own program waits for it, and a pause stops both alike. */
         private void keepTurn() {
             int turn = ++phase;
-            loop.after(((X & 8) != 0 ? lifeMs() : MAX_LIFE_MS / 2) * MS, () -> {
+            loop.after(Math.max(lifeMs(), MAX_LIFE_MS / 2) * MS, () -> {
                 if (phase == turn) leaveQueues();
             });
         }
@@ -240,7 +249,9 @@ public final class Contention {
         }
 
         private long spareNs() {
-            return deadlineNs.getAsLong() - loop.now() - 2 * Math.max(MS, Math.max(paceNs, Math.min(commitNs[0], commitNs[1])));
+            return deadlineNs.getAsLong()
+                    - loop.now()
+                    - 2 * Math.max(MS, Math.max(paceNs, Math.min(commitNs[0], commitNs[1])));
         }
 
         CallFailure outOfTime() {
@@ -253,7 +264,7 @@ public final class Contention {
             long claimed = access.claimed();
             if (objects.size() == Limit.CLAIMED_OBJECTS.max() && !objects.containsKey(claimed)) return;
             objects.merge(claimed, access.use(), ClaimedUse::and);
-            if ((X & 32) == 0 && (isAt(obstacle, access) || (X & 16) != 0)) queues.want(place, access);
+            if (isAt(obstacle, access)) queues.want(place, access);
         }
 
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
@@ -278,7 +289,7 @@ public final class Contention {
             waiting.remove(this);
             if (failure != null) leave();
             if (next == null) return;
- if (failure != null) {
+            if (failure != null) {
                 next.failed(failure);
                 return;
             }
@@ -303,7 +314,8 @@ public final class Contention {
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
                 objects.forEach((object, use) -> {
                     long location = Refs.isName(object) ? object : forwarding.locationOf(object);
-                    byShard.computeIfAbsent(shardOf(object), shard -> new LinkedHashMap<>()).put(location, use);
+                    byShard.computeIfAbsent(shardOf(object), shard -> new LinkedHashMap<>())
+                            .put(location, use);
                 });
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
@@ -348,20 +360,20 @@ public final class Contention {
 
         private final class PartOfRound extends ClaimRequest {
             private final Round of;
-private final Map<Long, ClaimedUse> there;
+            private final Map<Long, ClaimedUse> there;
 
             PartOfRound(Round of, int shard, Map<Long, ClaimedUse> there, long lifeMs) {
                 super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
-this.there = there;
+                this.there = there;
             }
 
             @Override
             protected void onReply(Reader in) {
                 long proposed = in.i64();
- int turns = in.i32();
- if (turns >= Integer.getInteger("t", 3)) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
- of.answered(proposed, turns);
+                int turns = in.i32();
+                if (turns >= LONG_QUEUE_TURNS) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
+                of.answered(proposed, turns);
             }
 
             @Override

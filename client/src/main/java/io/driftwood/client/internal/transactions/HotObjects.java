@@ -6,8 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * X9: the objects that this loop's commits have lately been kept from writing. A participant locks its objects for two rounds and a
- * delivery, and the home locks none, so such an object's shard had best be the home, wherever it comes in the body.
+ * X9: some objects that this loop's commits have lately been kept from writing.
  */
 final class HotObjects {
     private static final int SLOT_BITS = 8;
@@ -30,7 +29,8 @@ final class HotObjects {
         for (int i = 0; i < writes.size(); i++) {
             Access write = writes.get(i);
             int slot = slotOf(write.object());
-            if (objects[slot] != write.object() || nowNs - lostAtNs[slot] >= leastAgeNs || !write.excludesOthers()) continue;
+            if (objects[slot] != write.object() || nowNs - lostAtNs[slot] >= leastAgeNs || !write.excludesOthers())
+                continue;
             hottest = write;
             leastAgeNs = nowNs - lostAtNs[slot];
         }
