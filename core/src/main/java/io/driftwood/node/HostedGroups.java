@@ -16,6 +16,7 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.shard.ShardTimes;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -159,6 +160,13 @@ final class HostedGroups {
                     limitBytes(status.group())));
         }
         return members;
+    }
+
+    List<ShardTimes> times() {
+        List<ShardTimes> times = new ArrayList<>();
+        for (StateMachine machine : replication.machines())
+            if (machine instanceof Shard shard) times.add(shard.times());
+        return times;
     }
 
     private long limitBytes(int group) {

@@ -38,6 +38,8 @@ interface LoopView {
 
     DiskBudget.Figures disk();
 
+    LoopTimes times();
+
     /** A copy, which may pass to another loop. */
     default LoopView snapshot() {
         return new Snapshot(
@@ -50,7 +52,8 @@ interface LoopView {
                 isBlank(),
                 keepsUnknownFiles(),
                 trouble(),
-                disk());
+                disk(),
+                times());
     }
 
     record Snapshot(
@@ -63,7 +66,8 @@ interface LoopView {
             boolean isBlank,
             boolean keepsUnknownFiles,
             @Nullable String trouble,
-            DiskBudget.Figures disk)
+            DiskBudget.Figures disk,
+            LoopTimes times)
             implements LoopView {
         @Override
         public List<MemberStatus> members() {

@@ -344,6 +344,11 @@ final class NodeLoop implements LoopView {
     }
 
     @Override
+    public LoopTimes times() {
+        return new LoopTimes(self.number(), self.storage().syncTimes(), groups == null ? List.of() : groups.times());
+    }
+
+    @Override
     public boolean keepsUnknownFiles() {
         return self.storage().quarantine().of(Quarantine.UNKNOWN_GROUPS) != null;
     }

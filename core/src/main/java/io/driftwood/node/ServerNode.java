@@ -382,6 +382,10 @@ public final class ServerNode implements Actor {
         return new StatusBuilder(self.map(), liveness).byNode(report, health().problems());
     }
 
+    public List<LoopTimes> times() {
+        return self.loops.views().map(LoopView::times).toList();
+    }
+
     /** The whole cluster's status, if this node is the coordinator. */
     public @Nullable ClusterStatus status() {
         StatusSnapshot snapshot = statusSnapshot();

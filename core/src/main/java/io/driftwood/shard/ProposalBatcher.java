@@ -3,7 +3,7 @@ package io.driftwood.shard;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.GcLog;
-import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
@@ -47,6 +47,8 @@ final class ProposalBatcher implements GcLog {
 
     private final Group group;
     private final Routes routes;
+    private final Loop loop;
+    private final EntryTimer timer;
     private final LongSupplier clockMs;
     private final Account records;
     private final Account tasks;
@@ -69,12 +71,14 @@ final class ProposalBatcher implements GcLog {
 
     private record Waiter(long entry, Runnable task) {}
 
-    ProposalBatcher(Group group, Routes routes, LongSupplier clockMs, MemoryBudget budget) {
+    ProposalBatcher(Group group, ShardContext context, LongSupplier clockMs, ShardTimes times) {
+        this.loop = context.loop();
+        this.timer = new EntryTimer(times);
         this.group = group;
-        this.routes = routes;
+        this.routes = context.routes();
         this.clockMs = clockMs;
-        this.records = budget.open(Use.PROPOSALS);
-        this.tasks = budget.open(Use.READS);
+        this.records = context.budget().open(Use.PROPOSALS);
+        this.tasks = context.budget().open(Use.READS);
     }
 
     private static Writer newEntry() {
@@ -128,6 +132,11 @@ final class ProposalBatcher implements GcLog {
     public void endRecord() {
         entry.endLength(recordAt);
         account();
+    }
+
+    /** The record that has just ended is a WRITE frame, which is to be timed from now. */
+    void timeFrame(long nowNs) {
+        timer.frameAdded(proposed + closed.size() + 1, nowNs);
     }
 
     private void account() {
@@ -196,6 +205,7 @@ final class ProposalBatcher implements GcLog {
         if (applied == proposed) oldestSinceMs = nowMs;
         Bytes.putI64(bytes, 1, nowMs);
         Bytes.putI64(bytes, 9, limitBytes());
+        timer.proposed(loop.nanoTime());
         group.propose(bytes, next.length());
         proposed++;
     }
@@ -214,6 +224,7 @@ final class ProposalBatcher implements GcLog {
         entryMs += (Math.min(MAX_ENTRY_MS, nowMs - oldestSinceMs) - entryMs) / 4;
         oldestSinceMs = nowMs;
         check(applied <= proposed, "a leader applies only its own entries");
+        timer.applied(loop.nanoTime());
         while (!waiters.isEmpty() && waiters.getFirst().entry() <= applied)
             waiters.remove().task().run();
     }

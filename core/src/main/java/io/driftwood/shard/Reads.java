@@ -4,6 +4,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.TimeHistogram;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -33,6 +34,7 @@ final class Reads {
     private final Loop loop;
     private final Account account;
     private final Prefetcher prefetcher;
+    private final TimeHistogram times;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
@@ -52,6 +54,10 @@ final class Reads {
         final List<Link> links = new ArrayList<>();
         final Reader in = new Reader();
         long chargedBytes;
+
+        /** When its first frame came. All came in that turn, so all are timed as that one is. */
+        long beganNs;
+
         int served;
 
         /** Its frames may be served. */
@@ -85,7 +91,8 @@ final class Reads {
         }
     }
 
-    Reads(Group group, Loop loop, Account account, Prefetcher prefetcher, Server server) {
+    Reads(Group group, Loop loop, Account account, Prefetcher prefetcher, TimeHistogram times, Server server) {
+        this.times = times;
         this.prefetcher = prefetcher;
         this.group = group;
         this.loop = loop;
@@ -98,6 +105,7 @@ final class Reads {
         int bytes = OVERHEAD_BYTES + body.remaining();
         if (!account.tryTake(bytes, priority)) return false;
         Round round = type == MessageType.READ ? confirming : unconfirmed;
+        if (round.links.isEmpty()) round.beganNs = loop.nanoTime();
         round.chargedBytes += bytes;
         round.frames.i64(session).code(type).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
         return round.links.add(from);
@@ -126,8 +134,12 @@ final class Reads {
         while (!due.isEmpty() && spentNs < MAX_TURN_NS) {
             Round round = due.getFirst();
             round.serveNext();
-            if (round.served == round.links.size()) due.remove().recycle();
-            spentNs = loop.nanoTime() - startNs;
+            long nowNs = loop.nanoTime();
+            if (round.served == round.links.size()) {
+                times.record(nowNs - round.beganNs, round.served);
+                due.remove().recycle();
+            }
+            spentNs = nowNs - startNs;
         }
     }
 

@@ -8,6 +8,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.platform.TimeHistogram;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.shard.access.Pins;
@@ -134,7 +135,8 @@ final class RequestHandler {
             Interpreter interpreter,
             ProposalBatcher log,
             LeaderCollector collector,
-            ShardContext context) {
+            ShardContext context,
+            TimeHistogram readTimes) {
         this.group = group;
         this.loop = context.loop();
         this.beganNs = loop.nanoTime();
@@ -145,7 +147,7 @@ final class RequestHandler {
         this.log = log;
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
-        this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, this::due);
+        this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, readTimes, this::due);
         this.readCredit = new CreditPool(beganNs);
         this.writeCredit = new CreditPool(beganNs);
         this.referrers = new Referrers(state);
@@ -346,7 +348,9 @@ final class RequestHandler {
         record.raw(body.array(), body.position(), body.remaining());
         log.endRecord();
         client.writesWaiting++;
-        writeCredit.countInside(1, loop.nanoTime());
+        long nowNs = loop.nanoTime();
+        log.timeFrame(nowNs);
+        writeCredit.countInside(1, nowNs);
         return true;
     }
 

@@ -39,6 +39,7 @@ public final class Shard implements StateMachine {
     private final Group group;
     private final ShardContext context;
     private final ShardState state;
+    private final ShardTimes times;
     private final Interpreter interpreter;
     private final ShardCheckpoint.Loader loader;
     private final Reader record = new Reader();
@@ -54,6 +55,7 @@ public final class Shard implements StateMachine {
         this.group = group;
         this.context = context;
         this.state = new ShardState(group.id(), context);
+        this.times = new ShardTimes(group.id());
         this.interpreter = new Interpreter(state);
         this.loader = new ShardCheckpoint.Loader(state);
     }
@@ -266,7 +268,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading() {
-        leader = new ShardLeader(group, state, interpreter, context);
+        leader = new ShardLeader(group, state, interpreter, context, times);
     }
 
     @Override
@@ -324,6 +326,10 @@ public final class Shard implements StateMachine {
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
+    }
+
+    public ShardTimes times() {
+        return times;
     }
 
     public boolean contains(long ref) {

@@ -65,7 +65,7 @@ final class ShardLeader {
     final LeaderCollector collector;
     final RequestHandler handler;
 
-    ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context) {
+    ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context, ShardTimes times) {
         this.state = state;
         this.loop = context.loop();
         this.routes = context.routes();
@@ -75,12 +75,12 @@ final class ShardLeader {
         this.startClockMs = state.clockMs;
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
-        this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
+        this.log = new ProposalBatcher(group, context, this::clockMs, times);
 
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
         this.inbox = new CollectorInbox(collector, context);
-        this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
+        this.handler = new RequestHandler(group, state, interpreter, log, collector, context, times.reads());
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
         this.arrivals = new DeliveryReceiver(group.id(), state.mutator, log, loop);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);

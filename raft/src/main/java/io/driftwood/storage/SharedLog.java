@@ -3,6 +3,7 @@ package io.driftwood.storage;
 import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.TimeHistogram;
 import io.driftwood.wire.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +37,9 @@ final class SharedLog {
                     : Long.compare(order, other.order);
         }
     }
+
+    /** For each batch, how long steps 2 and 3 took. */
+    final TimeHistogram syncTimes = new TimeHistogram();
 
     private final Disk disk;
     private final Loop loop;
@@ -234,7 +238,8 @@ final class SharedLog {
     }
 
     private void begin(WriteBuffer batch) {
-        linger.writing(batch.length, loop.nanoTime());
+        batch.writtenNs = loop.nanoTime();
+        linger.writing(batch.length, batch.writtenNs);
         if (batch == open) seal(batch);
         writing = batch;
         write();
@@ -275,6 +280,7 @@ final class SharedLog {
         pendingBytes -= batch.unpackedBytes;
         writtenBytes += batch.paddedLength();
         syncs++;
+        syncTimes.record(loop.nanoTime() - batch.writtenNs);
         if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
         linger.written(!pending.isEmpty());
     }

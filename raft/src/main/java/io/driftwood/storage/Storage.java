@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.TimeHistogram;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -397,6 +398,11 @@ public final class Storage {
     /** Batches of the log that have been synced since start-up. */
     public long syncs() {
         return log.syncs();
+    }
+
+    /** How long each took, from its being given to the disk until it was durable. */
+    public TimeHistogram syncTimes() {
+        return log.syncTimes;
     }
 
     /** Bytes written to the log since start-up, padding included. */

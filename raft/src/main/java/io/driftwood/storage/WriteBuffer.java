@@ -15,6 +15,9 @@ final class WriteBuffer {
     int unpackedBytes;
     long beganNs;
 
+    /** When it was first given to the disk. */
+    long writtenNs;
+
     WriteBuffer(Disk disk, Segment segment) {
         this.disk = disk;
         this.segment = segment;

@@ -1,8 +1,11 @@
 package io.driftwood.server;
 
 import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.node.LoopTimes;
 import io.driftwood.node.NodeHealth;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.TimeHistogram;
+import io.driftwood.shard.ShardTimes;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
@@ -16,10 +19,17 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Metrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
     private Tags tags = Tags.empty();
 
     /** @param cluster null unless this node is the coordinator */
@@ -35,6 +46,7 @@ final class Metrics {
             NodeHealth health,
             ClusterStatus status,
             @Nullable StatusSnapshot cluster,
+            List<LoopTimes> times,
             Traffic traffic,
             List<MemoryBudget.Usage> budget,
             Map<String, Duration> certificatesLeft) {}
@@ -55,6 +67,7 @@ final class Metrics {
         if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
         for (var share : seen.budget()) metrics.budget(share);
         seen.certificatesLeft().forEach(metrics::certificate);
+        seen.times().forEach(metrics::times);
         metrics.group(status.directory(), self);
         for (var shard : status.shards()) metrics.group(shard, self);
         return metrics.finish();
@@ -68,6 +81,8 @@ final class Metrics {
     }
 
     private String finish() {
+        for (HistogramSnapshot.Builder each : histograms.values())
+            registry.getPrometheusRegistry().register((Collector) each::build);
         String text = registry.scrape();
         registry.close();
         return text;
@@ -174,6 +189,40 @@ final class Metrics {
                 "The most collection in one turn of its node");
         gauge("shard.longest.slice.cpu.seconds", stats.longestSliceCpuNs() / 1e9, "The same, in processor time");
         counter("shard.slow.slices", stats.slowSlices(), "Slices that took a turn's collection past 5 ms");
+    }
+
+    private void times(LoopTimes loop) {
+        Labels ofLoop = Labels.of("loop", String.valueOf(loop.loop()));
+        histogram("log_sync", ofLoop, loop.syncs(), "From writing a batch of a loop's log until it is durable");
+        for (ShardTimes shard : loop.shards()) {
+            Labels ofShard = ofLoop.add("group", String.valueOf(shard.shard()));
+            String ofRequests = "From a frame of requests reaching the shard's leader until its reply";
+            histogram("shard_request", ofShard.add("kind", "read"), shard.reads(), ofRequests);
+            histogram("shard_request", ofShard.add("kind", "write"), shard.writes(), ofRequests);
+            histogram(
+                    "shard_commit",
+                    ofShard,
+                    shard.commits(),
+                    "From proposing a log entry until the leader has applied it");
+        }
+    }
+
+    /** Micrometer can't be given counts that were kept elsewhere, so these go to the registry beneath it. */
+    private void histogram(String name, Labels labels, TimeHistogram times, String help) {
+        double[] bounds = DoubleStream.concat(
+                        TimeHistogram.boundsNs().mapToDouble(ns -> ns / 1e9), DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        histograms
+                .computeIfAbsent(
+                        name,
+                        _ -> HistogramSnapshot.builder()
+                                .name("driftwood_" + name + "_seconds")
+                                .help(help))
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .labels(labels)
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, times.counts()))
+                        .sum(times.sumSeconds())
+                        .build());
     }
 
     private void gauge(String name, Number value, String help) {

@@ -108,6 +108,7 @@ final class ServerLife {
                 running.health(),
                 running.localStatus(),
                 running.statusSnapshot(),
+                running.times(),
                 loops.traffic(),
                 budget.usage(),
                 expiry.left(Instant.now()));
