@@ -42,6 +42,8 @@
     <test.jvmOptions/>
     <!-- ./driftwood builds elsewhere, so that its unchecked classes are never taken for checked ones. -->
     <output>target</output>
+    <!-- ./driftwood adds the commit and a checksum of the sources to the version in the jars' manifests. -->
+    <build.suffix/>
   </properties>
 
   <dependencyManagement>
@@ -116,6 +118,9 @@
             <manifest>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
+            <manifestEntries>
+              <Implementation-Version>${project.version}${build.suffix}</Implementation-Version>
+            </manifestEntries>
           </archive>
         </configuration>
       </plugin>
