@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,7 +41,7 @@ public final class StatusText {
                                     + Units.count(status.objects(), "object"),
                             Units.bytes(status.bytes()),
                             Units.count(status.programs().size(), "program")));
-            text.append(cycle(status)).append(rebalancing(status));
+            text.append(versions(status)).append(cycle(status)).append(rebalancing(status));
         }
         for (String problem : status.problems())
             text.append("! ").append(problem).append('\n');
@@ -64,6 +65,22 @@ public final class StatusText {
                         nodes.size() - drained,
                         silent == 0 ? "up" : "heard from",
                         drained == 0 ? "" : " and " + drained + " drained");
+    }
+
+    /** Each build that a node was last heard to run. The table of nodes says which runs which. */
+    private static String versions(ClusterStatus status) {
+        Map<String, Long> counts = buildCounts(status);
+        return counts.entrySet().stream()
+                .map(build ->
+                        build.getKey() + (counts.size() == 1 ? "" : " on " + Units.count(build.getValue(), "node")))
+                .collect(Collectors.joining(", ", "Version: ", "; protocol " + status.protocol() + " is in force.\n"));
+    }
+
+    private static Map<String, Long> buildCounts(ClusterStatus status) {
+        return status.nodes().stream()
+                .map(node -> node.build().version())
+                .filter(version -> !version.isEmpty())
+                .collect(Collectors.groupingBy(version -> version, TreeMap::new, Collectors.counting()));
     }
 
     private static String cycle(ClusterStatus status) {
@@ -140,7 +157,8 @@ public final class StatusText {
                 "DISK",
                 "UP",
                 "JVM PAUSE",
-                "GC SLICE");
+                "GC SLICE",
+                "VERSION");
         for (var node : status.nodes()) {
             boolean stale = isSilent(node) || node.state() == NodeState.DRAINED;
             // Only a coordinator has been listening all along.
@@ -164,7 +182,8 @@ public final class StatusText {
                                     + Units.bytes(node.disk().limitBytes()),
                     stale ? "-" : Units.time(node.uptimeMs()),
                     stale ? "-" : jvmPause(node.process()),
-                    stale ? "-" : slices(status, node.id()));
+                    stale ? "-" : slices(status, node.id()),
+                    node.build().version().isEmpty() ? "-" : node.build().version());
         }
         return table;
     }
@@ -217,7 +236,7 @@ public final class StatusText {
 
     public static String programs(List<ClusterStatus.Program> programs) {
         if (programs.isEmpty()) return "No programs are connected.\n";
-        var table = new Table("PROGRAM", "NAME", "HOLDS", "SILENT FOR", "LEASE");
+        var table = new Table("PROGRAM", "NAME", "HOLDS", "SILENT FOR", "LEASE", "PROTOCOL");
         for (var program : programs) {
             String lease = program.leaseMs() < 0 ? "never ends" : Units.time(program.leaseMs());
             if (program.minLeaseMs() != program.leaseMs()) lease = Units.time(program.minLeaseMs()) + " to " + lease;
@@ -226,7 +245,8 @@ public final class StatusText {
                     program.name(),
                     program.handles() < 0 ? "?" : Units.count(program.handles()),
                     Units.time(program.silentMs()),
-                    lease);
+                    lease,
+                    program.newestProtocol());
         }
         return table.toString();
     }

@@ -8,6 +8,8 @@ import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressLists;
+import io.driftwood.wire.Build;
+import io.driftwood.wire.VersionRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +50,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Undrain.class,
             MaintenanceCommands.Maintenance.class,
             MaintenanceCommands.SafeToStop.class,
+            MaintenanceCommands.FinishUpgrade.class,
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
@@ -83,7 +86,7 @@ public final class Main {
 
     public static CommandLine commandLine(Object command) {
         var line = new CommandLine(command);
-        line.getCommandSpec().version("driftwood " + Main.class.getPackage().getImplementationVersion());
+        line.getCommandSpec().version("driftwood " + Build.VERSION + ", protocol " + VersionRange.SPOKEN);
         addHelp(line);
         return line.registerConverter(Duration.class, converter(Units::parseTime))
                 .registerConverter(Address.class, converter(AddressLists::parseOne))

@@ -1,6 +1,7 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.CommandException;
+import io.driftwood.admin.NewCoordinator;
 import io.driftwood.client.Operator;
 import io.driftwood.client.RefusedException;
 import io.driftwood.wire.AdminCommand;
@@ -11,7 +12,7 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The commands for restarting many nodes at once. */
+/** The commands for restarting and upgrading many nodes at once. */
 final class MaintenanceCommands {
     private MaintenanceCommands() {}
 
@@ -55,6 +56,38 @@ final class MaintenanceCommands {
         @Override
         void ask(Operator operator) throws InterruptedException {
             print(operator, length.toMillis() + " " + nodes);
+        }
+    }
+
+    @Command(
+            name = "finish-upgrade",
+            description = "Switches to the new release's formats. No node can go back afterwards.")
+    static final class FinishUpgrade extends OperatorCommands.Asking {
+        @Option(
+                names = "--wait",
+                paramLabel = "TIME",
+                description = "The longest to wait for every shard to switch. Default: 2m.")
+        private Duration patience = Duration.ofMinutes(2);
+
+        FinishUpgrade() {
+            super(AdminCommand.FINISH_UPGRADE);
+        }
+
+        @Override
+        void ask(Operator operator) throws InterruptedException {
+            long deadlineNs = System.nanoTime() + patience.toNanos();
+            String answer = answer(operator);
+            for (; answer.startsWith(AdminCommand.SWITCHING); answer = answer(operator)) {
+                if (System.nanoTime() - deadlineNs >= 0)
+                    throw new CommandException("it has not finished yet, and goes on. " + answer);
+                Thread.sleep(250);
+            }
+            System.out.println(answer);
+        }
+
+        private static String answer(Operator operator) throws InterruptedException {
+            return new String(
+                    NewCoordinator.waitFor(() -> operator.ask(AdminCommand.FINISH_UPGRADE)), StandardCharsets.UTF_8);
         }
     }
 

@@ -31,13 +31,15 @@ public sealed interface DirectoryRecord {
      *
      * @param token tells the token that it showed from others, and nothing about it
      */
-    record AddProgram(long nonce, String name, int token, LeaseRange lease) implements DirectoryRecord {
+    record AddProgram(long nonce, String name, int token, int newestProtocol, LeaseRange lease)
+            implements DirectoryRecord {
         @Override
         public void write(Writer out) {
             lease.write(out.code(DirectoryRecordType.ADD_PROGRAM)
                     .i64(nonce)
                     .string(name)
-                    .i32(token));
+                    .i32(token)
+                    .u16(newestProtocol));
         }
     }
 
@@ -93,7 +95,7 @@ public sealed interface DirectoryRecord {
         return switch (DirectoryRecordType.read(in)) {
             case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
             case SET_MAP -> new SetMap(ClusterMap.read(in));
-            case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), in.i32(), LeaseRange.read(in));
+            case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), in.i32(), in.u16(), LeaseRange.read(in));
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case ADVANCE_FOUNDING -> new AdvanceFounding(FoundingProgress.read(in));

@@ -47,8 +47,8 @@ public final class DirectoryState {
                 Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
                 identity = new ClusterIdentity(identity.secret(), map);
             }
-            case DirectoryRecord.AddProgram(long nonce, String name, int token, LeaseRange lease) ->
-                programs.join(nonce, name, token, lease);
+            case DirectoryRecord.AddProgram(long nonce, String name, int token, int newestProtocol, LeaseRange lease) ->
+                programs.join(nonce, name, token, newestProtocol, lease);
             case DirectoryRecord.ExpireProgram(int program, long named) -> expire(program, named);
             case DirectoryRecord.BeginCycle(OutageBoundary next) -> {
                 cycles = cycles.begin(cycles.begun() + 1);

@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.routing.Detour;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
@@ -31,7 +32,8 @@ public record NodeReport(
         List<MemberReport> members,
         List<Detour> detours,
         Delays delays,
-        int loopsForShards) {
+        int loopsForShards,
+        Build build) {
 
     /**
      * How long things have taken since its last heartbeat, for comparing it with its peers.
@@ -43,8 +45,11 @@ public record NodeReport(
         public static final Delays NONE = new Delays(0, 0);
     }
 
-    /** @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0 */
-    public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes) {
+    /**
+     * @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0
+     * @param protocol the version that is in force in as much of a shard's log as it has applied; otherwise 0
+     */
+    public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes, int protocol) {
         void write(Writer out) {
             out.i32(node)
                     .u16(status.group())
@@ -61,7 +66,7 @@ public record NodeReport(
             status.outlook().write(out);
             out.string(status.problem());
             stats.write(out);
-            out.i64(limitBytes);
+            out.i64(limitBytes).u16(protocol);
         }
 
         private static void writeNodes(List<Integer> nodes, Writer out) {
@@ -88,7 +93,7 @@ public record NodeReport(
                     in.list(Reader::i32),
                     Outlook.read(in),
                     in.string());
-            return new MemberReport(node, status, ShardStats.read(in), in.i64());
+            return new MemberReport(node, status, ShardStats.read(in), in.i64(), in.u16());
         }
     }
 
@@ -99,6 +104,7 @@ public record NodeReport(
         disk.write(out);
         out.string(diskProblem).list(members, MemberReport::write).list(detours, Detour::write);
         out.i64(delays.timerNs).i64(delays.roundTripNs).u8(loopsForShards);
+        build.write(out);
     }
 
     public static NodeReport read(Reader in) {
@@ -113,6 +119,7 @@ public record NodeReport(
                 in.list(MemberReport::read),
                 in.list(Detour::read),
                 new Delays(in.i64(), in.i64()),
-                in.u8());
+                in.u8(),
+                Build.read(in));
     }
 }

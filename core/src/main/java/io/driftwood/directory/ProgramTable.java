@@ -21,13 +21,13 @@ public final class ProgramTable {
     /** A late copy of a JOIN must not bring back, for a whole lease, a program that has left. */
     private static final int DEPARTURES_KEPT = 4096;
 
-    public record ProgramEntry(int id, long nonce, String name, int token, LeaseRange lease) {
+    public record ProgramEntry(int id, long nonce, String name, int token, int newestProtocol, LeaseRange lease) {
         void write(Writer out) {
-            lease.write(out.i32(id).i64(nonce).string(name).i32(token));
+            lease.write(out.i32(id).i64(nonce).string(name).i32(token).u16(newestProtocol));
         }
 
         static ProgramEntry read(Reader in) {
-            return new ProgramEntry(in.i32(), in.i64(), in.string(), in.i32(), LeaseRange.read(in));
+            return new ProgramEntry(in.i32(), in.i64(), in.string(), in.i32(), in.u16(), LeaseRange.read(in));
         }
     }
 
@@ -38,9 +38,9 @@ public final class ProgramTable {
     private int highest;
     private @Nullable ExpiredPrograms fence;
 
-    void join(long nonce, String name, int token, LeaseRange lease) {
+    void join(long nonce, String name, int token, int newestProtocol, LeaseRange lease) {
         if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Limit.PROGRAM_IDS.max()) return;
-        ProgramEntry entry = new ProgramEntry(++highest, nonce, name, token, lease);
+        ProgramEntry entry = new ProgramEntry(++highest, nonce, name, token, newestProtocol, lease);
         add(entry);
         byNonce.put(nonce, entry);
         fence = null;
@@ -64,7 +64,7 @@ public final class ProgramTable {
         ProgramEntry entry = live.remove(id);
         if (entry == null) return false;
         usersOfToken.computeIfPresent(entry.token, (_, users) -> users == 1 ? null : users - 1);
-        departed.add(new ProgramEntry(id, entry.nonce, "", 0, entry.lease));
+        departed.add(new ProgramEntry(id, entry.nonce, "", 0, 0, entry.lease));
         if (departed.size() > DEPARTURES_KEPT) byNonce.remove(departed.remove().nonce);
         fence = null;
         return true;

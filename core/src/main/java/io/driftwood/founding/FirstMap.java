@@ -115,7 +115,8 @@ final class FirstMap {
                 .withShards(
                         List.copyOf(groups.tailMap(Refs.DIRECTORY + 1).values()),
                         Math.max(former.highestShard(), groups.lastKey()));
-        return map.withAncestry(ancestry(map.rootShard()));
+        // A backup may be older than any version that is still spoken.
+        return map.withAncestry(ancestry(map.rootShard())).withProtocol(Math.max(map.protocol(), former.protocol()));
     }
 
     private Ancestry ancestry(int rootShard) {

@@ -157,7 +157,7 @@ final class Bootstrap {
         return Objects.requireNonNull(unformed.get(seeds.get(node - 1)));
     }
 
-    ClusterIdentity draft(RandomGenerator random) {
+    ClusterIdentity draft(RandomGenerator random, int protocol) {
         List<NodeEntry> nodes = new ArrayList<>();
         for (int id = 1; id <= seeds.size(); id++) {
             NodeEntry node = seed(id).node;
@@ -166,7 +166,7 @@ final class Bootstrap {
         long cluster = seed(id()).founding != 0 ? seed(id()).founding : ClusterIdentity.drawId(random);
         return new ClusterIdentity(
                 ClusterIdentity.drawSecret(random),
-                new ClusterMap(cluster, 1, List.copyOf(nodes), founders(), List.of(), 0));
+                new ClusterMap(cluster, 1, List.copyOf(nodes), founders(), List.of(), 0).withProtocol(protocol));
     }
 
     /** Why no order could make the seeds found a cluster now, as far as this one has heard; or empty. */

@@ -6,6 +6,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.util.IdentityHashMap;
 
@@ -41,6 +42,16 @@ final class ClusterIdFilter implements Network {
     @Override
     public void expect(String address) {
         network.expect(address);
+    }
+
+    @Override
+    public VersionRange versions() {
+        return network.versions();
+    }
+
+    @Override
+    public void offer(VersionRange versions) {
+        network.offer(versions);
     }
 
     @Override

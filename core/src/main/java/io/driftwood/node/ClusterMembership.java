@@ -27,6 +27,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -139,7 +140,8 @@ final class ClusterMembership {
                 self.loops.views().flatMap(view -> view.reports().stream()).toList(),
                 self.router.detours(),
                 heartbeats.delays(),
-                self.settings.loops().forShards());
+                self.settings.loops().forShards(),
+                new Build(host.version(), self.offered()));
     }
 
     void tick() {

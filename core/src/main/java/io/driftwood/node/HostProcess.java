@@ -29,6 +29,11 @@ public interface HostProcess {
 
     ProcessStats stats();
 
+    /** Its build's. A simulated host has always the same, so that a run depends on nothing but its seed and the code. */
+    default String version() {
+        return "simulated";
+    }
+
     /** Called only while the node is being made. */
     default AddedLoop addLoop() {
         throw new UnsupportedOperationException("this host runs nodes of one loop");

@@ -52,8 +52,8 @@ final class HostedGroups {
         this.self = self;
         node = process.node();
         NodeSettings settings = self.settings();
-        ShardContext context =
-                new ShardContext(self.loop(), self.routes(), settings.collector(), observer, self.budget(), turn);
+        ShardContext context = new ShardContext(
+                self.loop(), self.routes(), settings.collector(), observer, self.budget(), turn, self.versions());
         replication = new Replication(
                 process,
                 self.loop(),
@@ -157,7 +157,8 @@ final class HostedGroups {
                     node,
                     status,
                     shard == null ? ClusterStatus.Member.NO_STATS : shard.stats(),
-                    limitBytes(status.group())));
+                    limitBytes(status.group()),
+                    shard == null ? 0 : shard.protocol()));
         }
         return members;
     }

@@ -65,7 +65,9 @@ final class LocalDirectoryHost implements DirectoryHost {
         // Once there is a map, a founder with no log counts as one that has lost it (R4). So all must have it
         // first.
         MemberStatus status = self.loops.main.member(Refs.DIRECTORY);
-        return status != null && status.settled() ? self.bootstrap.draft(self.loop.random()) : null;
+        return status != null && status.settled()
+                ? self.bootstrap.draft(self.loop.random(), self.offered().newest())
+                : null;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param routes with the latest map that this loop has been given
  * @param linkTo the direct link to a node, for replication, or null if its address is not known yet
  * @param sendNow sends what is queued on its links, without waiting for the end of the turn
+ * @param versions those that the node's build speaks
  */
 record LoopContext(
         int number,
@@ -26,7 +28,8 @@ record LoopContext(
         MemoryBudget budget,
         Routes routes,
         IntFunction<@Nullable Link> linkTo,
-        Runnable sendNow) {
+        Runnable sendNow,
+        VersionRange versions) {
     boolean holds(int group) {
         return layout.loopOf(group) == number;
     }

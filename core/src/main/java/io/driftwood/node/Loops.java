@@ -115,8 +115,8 @@ final class Loops {
             ways.router.flush();
             loop.sendNow();
         };
-        main = new NodeLoop(
-                new LoopContext(0, settings, layout, loop, first, memory, ways.routes, ways.linkTo, sendNow));
+        main = new NodeLoop(new LoopContext(
+                0, settings, layout, loop, first, memory, ways.routes, ways.linkTo, sendNow, ways.direct.versions()));
         for (HostProcess.AddedLoop each : added) {
             int place = others.size();
             others.add(new Peer(

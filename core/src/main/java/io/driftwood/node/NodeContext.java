@@ -15,6 +15,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MapMessage;
 import java.util.Objects;
@@ -83,6 +84,7 @@ final class NodeContext {
         }
         bootstrap = new Bootstrap(asSeed(0, false));
         if (saved != null && !saved.identity().isNone()) install(saved.identity());
+        network.offer(offered());
     }
 
     /** 0 until it is listed, or the seeds have agreed to form a cluster. */
@@ -115,6 +117,11 @@ final class NodeContext {
         return identity.map();
     }
 
+    /** The versions of the protocol that it speaks, and that its cluster has not left behind. */
+    VersionRange offered() {
+        return identity.isNone() ? network.versions() : network.versions().from(map().protocol());
+    }
+
     /** Null until it belongs to a cluster. */
     @Nullable
     ProgramKeys keys() {
@@ -132,6 +139,8 @@ final class NodeContext {
         ClusterMap map = next.map();
         if (next.isNone() || map.version() <= map().version() || fault != null) return;
         if (!identity.isNone() && map.cluster() != map().cluster()) return;
+        // U4: before the map is saved, since a node that can't follow it must leave its disk as it is.
+        network.offer(network.versions().from(map.protocol()));
         NodeEntry listed = map.nodeAt(settings.address());
         // The map may lack this node, if it was forgotten while it ran. Restarted on that, it would lose the id by
         // which its groups know it.

@@ -57,7 +57,8 @@ final class OtherLoop implements Actor {
                 budget,
                 routes,
                 linkTo,
-                exchange.other::flush));
+                exchange.other::flush,
+                ofMain.versions()));
         loop.schedule(0, this::tick);
     }
 

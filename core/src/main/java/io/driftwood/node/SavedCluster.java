@@ -4,6 +4,7 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.founding.FoundingPlan;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,16 @@ public record SavedCluster(String address, String name, long founding, ClusterId
     static @Nullable SavedCluster load(Storage storage) {
         byte[] saved = storage.record(RECORD);
         return saved == null ? null : read(Reader.of(saved));
+    }
+
+    /**
+     * U4. The record begins with the version that is in force, so that any build can read so much of it.
+     *
+     * @throws IllegalArgumentException if that is later than these
+     */
+    static void checkReadable(Storage storage, VersionRange spoken) {
+        byte[] saved = storage.record(RECORD);
+        if (saved != null) spoken.checkCanRead(Reader.of(saved).u16());
     }
 
     /** Whose a disk is that has this plan on it. The data may have come from a node at any address. */
@@ -44,10 +55,12 @@ public record SavedCluster(String address, String name, long founding, ClusterId
     }
 
     void write(Writer out) {
-        identity.write(out.string(address).string(name).i64(founding));
+        identity.write(
+                out.u16(identity.map().protocol()).string(address).string(name).i64(founding));
     }
 
     static SavedCluster read(Reader in) {
+        in.skip(Short.BYTES);
         return new SavedCluster(in.string(), in.string(), in.i64(), ClusterIdentity.read(in));
     }
 

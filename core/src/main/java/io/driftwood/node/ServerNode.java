@@ -65,11 +65,12 @@ public final class ServerNode implements Actor {
      * Recovers what the disk holds, which blocks. Nothing is sent or written before {@link #start}.
      *
      * @throws io.driftwood.storage.StorageException if the disk can't be read
-     * @throws IllegalArgumentException if the disk belongs to another cluster, or to a node at another address
+     * @throws IllegalArgumentException if the disk belongs to another cluster, or to a node at another address, or is for another release
      */
     public ServerNode(
             NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver observer) {
         Storage storage = Storage.open(new DiskPart(disk, 0), loop, settings.storage());
+        SavedCluster.checkReadable(storage, network.versions());
         SalvageRecord salvaged = SalvageParty.load(storage, settings);
         String name = salvaged.nameFor(settings.cluster());
         if (!name.equals(settings.cluster()))

@@ -34,7 +34,9 @@ enum RecordKind implements Coded {
     /** {@code cluster:i64}, the body of a STEP frame, and a bitmap of that cluster's shards. */
     ENTER_STEP(20),
     /** A list of the blanks and forwarders that a founding frees. */
-    PRUNE(21);
+    PRUNE(21),
+    /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
+    PROTOCOL(30);
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -202,6 +202,7 @@ public final class Shard implements StateMachine {
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
             case COLLECTOR -> state.collector.apply(record);
 
+            case PROTOCOL -> state.switchTo(record.u16());
             case PEERS -> state.peers.read(record);
             case ENTER_STEP -> state.founding.enter(record, state);
             case PRUNE -> state.founding.prune(record, state);
@@ -326,6 +327,11 @@ public final class Shard implements StateMachine {
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
+    }
+
+    /** The version of the protocol that is in force after the entries that it has applied. */
+    public int protocol() {
+        return state.protocol;
     }
 
     public ShardTimes times() {

@@ -5,6 +5,7 @@ import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 
 /** What a node lends to its shards. */
 public record ShardContext(
@@ -13,10 +14,11 @@ public record ShardContext(
         CollectorSettings settings,
         ShardObserver observer,
         MemoryBudget budget,
-        TurnBudget turn) {
+        TurnBudget turn,
+        VersionRange versions) {
     /** For shards that share no turn with any others. */
     public ShardContext(
             Loop loop, Routes routes, CollectorSettings settings, ShardObserver observer, MemoryBudget budget) {
-        this(loop, routes, settings, observer, budget, new TurnBudget());
+        this(loop, routes, settings, observer, budget, new TurnBudget(), VersionRange.SPOKEN);
     }
 }

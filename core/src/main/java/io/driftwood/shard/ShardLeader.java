@@ -61,6 +61,9 @@ final class ShardLeader {
     private long nextMoveCheckNs;
     private long nextSearchNs;
 
+    /** The version that will be in force for the next record to be added. */
+    private int loggedProtocol;
+
     final ProposalBatcher log;
     final LeaderCollector collector;
     final RequestHandler handler;
@@ -75,6 +78,7 @@ final class ShardLeader {
         this.startClockMs = state.clockMs;
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
+        this.loggedProtocol = state.protocol;
         this.log = new ProposalBatcher(group, context, this::clockMs, times);
 
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
@@ -167,6 +171,7 @@ final class ShardLeader {
             log.flush();
             return;
         }
+        if (loggedProtocol < routes.map().protocol()) logProtocol(routes.map().protocol());
         handler.endTurn();
         arrivals.endTurn();
         deliveries.endTurn();
@@ -176,6 +181,12 @@ final class ShardLeader {
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
 
         keepTime();
+    }
+
+    /** U3. If there is no room, the next turn tries again. */
+    private void logProtocol(int version) {
+        if (log.add(RecordKind.PROTOCOL, Reader.of(new Writer().u16(version).toArray()), Priority.SYSTEM))
+            loggedProtocol = version;
     }
 
     boolean slice() {

@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.RootProvider;
@@ -19,6 +21,7 @@ import io.driftwood.shard.commit.TransactionHome;
 import io.driftwood.shard.commit.TransactionParticipant;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.VersionRange;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -45,6 +48,7 @@ final class ShardState implements RootProvider {
     final FoundingState founding = new FoundingState();
 
     private final ShardObserver observer;
+    private final VersionRange spoken;
 
     /**
      * Each leader carries this on from the last entry by its own monotonic clock. So it may lose time but never gains
@@ -54,8 +58,12 @@ final class ShardState implements RootProvider {
 
     long entries;
 
+    /** U3. The version of the protocol by which records are applied. */
+    int protocol = VersionRange.FIRST;
+
     ShardState(int id, ShardContext context) {
         observer = context.observer();
+        spoken = context.versions();
         heap = new Heap(id);
         collector = new ShardCollector(
                 heap, this, new GcContext(context.loop(), context.routes(), context.settings(), context.turn()));
@@ -88,6 +96,13 @@ final class ShardState implements RootProvider {
             if (ticket == null || ticket.endMs() >= clockMs) break;
             unpin(ticket);
         }
+    }
+
+    /** U4. A member that went on in a version which it does not know would come to differ from the others. */
+    void switchTo(int version) {
+        spoken.checkCanRead(version);
+        check(version >= protocol, "U3: a shard never goes back to an earlier version");
+        protocol = version;
     }
 
     void unpin(Pins.Ticket ticket) {
@@ -126,7 +141,7 @@ final class ShardState implements RootProvider {
     /** Everything but the heap's slots and the recorded replies. */
     ChunkedBuffer head() {
         ChunkedBuffer out = new ChunkedBuffer();
-        heap.writeHead(out.next().i64(entries).i64(clockMs));
+        heap.writeHead(out.next().u16(protocol).i64(entries).i64(clockMs));
         collector.write(out);
         pins.write(out.next());
         outgoing.write(out.next());
@@ -143,6 +158,7 @@ final class ShardState implements RootProvider {
     }
 
     void readHead(Reader in) {
+        switchTo(in.u16());
         entries = in.i64();
         clockMs = in.i64();
         heap.readHead(in);

@@ -9,6 +9,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -56,7 +57,7 @@ class RecoveryLimitTest implements Link {
                 "");
         var stats = new ShardStats(1, SHARD_BYTES, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         List<NodeReport> reports = List.of(
-                report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0))),
+                report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0, 0))),
                 report(nodes.get(1), List.of()),
                 report(nodes.get(3), List.of()));
         var request = new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("gone", "3"));
@@ -66,7 +67,18 @@ class RecoveryLimitTest implements Link {
 
     private static NodeReport report(NodeEntry node, List<MemberReport> members) {
         return new NodeReport(
-                node, 1, 0, 1, ProcessStats.NONE, DiskStats.NONE, "", members, List.of(), NodeReport.Delays.NONE, 1);
+                node,
+                1,
+                0,
+                1,
+                ProcessStats.NONE,
+                DiskStats.NONE,
+                "",
+                members,
+                List.of(),
+                NodeReport.Delays.NONE,
+                1,
+                Build.UNKNOWN);
     }
 
     @Test
@@ -101,7 +113,7 @@ class RecoveryLimitTest implements Link {
                 List.of(),
                 Outlook.NEEDS_NOTHING,
                 "full");
-        List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0));
+        List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0, 0));
         List<NodeReport> reports = List.of(
                 new NodeReport(
                         nodes.get(0),
@@ -114,7 +126,8 @@ class RecoveryLimitTest implements Link {
                         held,
                         List.of(),
                         NodeReport.Delays.NONE,
-                        1),
+                        1,
+                        Build.UNKNOWN),
                 report(nodes.get(1), List.of()),
                 report(nodes.get(2), List.of()));
         NodeLiveness liveness = NodeLiveness.of(map, reports, DirectorySettings.DEFAULT);

@@ -7,6 +7,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.TimeHistogram;
 import io.driftwood.shard.ShardTimes;
 import io.driftwood.transport.Traffic;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.DiskStats;
@@ -63,6 +64,8 @@ final class Metrics {
             if (node.id() != self) continue;
             metrics.process(node.process(), node.memoryLimitBytes());
             metrics.disk(node.disk());
+            metrics.gauge("protocol.in.force", status.protocol(), "The version of the protocol that its cluster uses");
+            metrics.gauge("protocol.newest", node.build().protocols().newest(), "The newest that this node speaks");
         }
         if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
         for (var share : seen.budget()) metrics.budget(share);
@@ -91,6 +94,9 @@ final class Metrics {
     private void health(NodeHealth health) {
         gauge("healthy", health.healthy() ? 1 : 0, "0 if this node needs an operator");
         gauge("ready", health.ready() ? 1 : 0, "1 if /ready says so");
+        tags = Tags.of("version", Build.VERSION);
+        gauge("build.info", 1, "Always 1. Its label has the version of this build");
+        tags = Tags.empty();
     }
 
     private void traffic(Traffic traffic) {

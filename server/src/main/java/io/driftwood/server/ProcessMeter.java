@@ -7,6 +7,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.HostWarning;
 import io.driftwood.wire.ProcessStats;
 import java.io.IOException;
@@ -47,6 +48,11 @@ final class ProcessMeter implements HostProcess {
         this.budget = budget;
         this.loop = loop;
         loop.afterEachTurn(safepoints::look).cpuClock(new CpuClock()::at);
+    }
+
+    @Override
+    public String version() {
+        return Build.VERSION;
     }
 
     @Override

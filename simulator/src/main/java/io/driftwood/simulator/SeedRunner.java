@@ -74,6 +74,8 @@ public final class SeedRunner {
             "sweeps: under a checkpoint",
             "sweeps: under a local trace",
             "transactions: run again",
+            "upgrade: a node goes back",
+            "upgrade: finished",
             "watches: saw a change",
             "watches: woken for nothing");
 

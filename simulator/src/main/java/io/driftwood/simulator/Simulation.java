@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 /** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
 public final class Simulation {
     private static final int SEVERAL_LOOPS_PERCENT = 40;
+
+    /** One seed in so many has a rolling upgrade, unless it ends by founding another cluster. */
+    private static final int UPGRADE_EVERY = 3;
+
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
 
@@ -50,6 +54,7 @@ public final class Simulation {
     private final Oracle oracle;
     private final FaultInjector injector;
     private final @Nullable FoundingScene founding;
+    private final @Nullable UpgradeScene upgrade;
 
     /** How much of an account is kept. It makes no difference to the run. */
     public enum Detail {
@@ -60,7 +65,8 @@ public final class Simulation {
         FRAMES
     }
 
-    private Simulation(World world, SeededRandom random, Subject subject, Set<FaultKind> faults, Detail detail) {
+    private Simulation(World world, long seed, Subject subject, Set<FaultKind> faults, Detail detail) {
+        var random = new SeededRandom(seed);
         this.world = world;
         SeedPlan drawn = SeedPlan.draw(random.split(), faults);
         plan = subject == Subject.COLLECTIONS ? drawn.forCollections(random.split()) : drawn;
@@ -69,6 +75,10 @@ public final class Simulation {
         shadows = new ShadowShards(world, plan.tuning().collector());
         cluster = new Cluster(world, net, random.split(), plan.tuning(), shadows, plan.nodes());
         cluster.loops(plan.loops());
+        boolean upgrades = seed % UPGRADE_EVERY == 0
+                && subject == Subject.OBJECTS
+                && !plan.faults().contains(FaultKind.FOUNDING);
+        upgrade = upgrades ? new UpgradeScene(world, net, new SeededRandom(~seed), cluster) : null;
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
         collections = subject == Subject.COLLECTIONS ? new CollectionsWorkload(world, random.split(), workload) : null;
         oracle = new Oracle(world, shadows, workload);
@@ -89,7 +99,7 @@ public final class Simulation {
     public static SeedResult run(
             long seed, Subject subject, Set<FaultKind> faults, Detail detail, Consumer<String> account) {
         World world = new World(detail == Detail.NONE ? null : account);
-        Simulation simulation = new Simulation(world, new SeededRandom(seed), subject, faults, detail);
+        Simulation simulation = new Simulation(world, seed, subject, faults, detail);
         try {
             if (simulation.collections == null) simulation.run();
             else simulation.run(simulation.collections);
@@ -116,6 +126,7 @@ public final class Simulation {
         if (world.logging()) world.log(plan.toString());
         storm();
         heal();
+        if (upgrade != null) roll(upgrade);
         if (plan.faults().contains(FaultKind.CLEAN_OUTAGE)) cleanOutage();
         playADiskScene();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
@@ -171,6 +182,27 @@ public final class Simulation {
         injector.heal();
         await("the cluster does not repair itself", injector::isRepaired);
         await("programs do not rejoin or expire", this::evictTheDead);
+    }
+
+    private void roll(UpgradeScene scene) {
+        scene.stopGoingBack();
+        while (world.violation() == null && scene.hasEarlierBuilds()) {
+            await("a node's build is never known", scene::areBuildsKnown);
+            scene.finishTooSoon();
+            await("the cluster does not repair itself", () -> injector.isRepaired() && cluster.knowsWhoIsGone());
+            scene.upgradeOneNode();
+            heal();
+        }
+        if (world.violation() != null) return;
+        world.log("THE UPGRADE IS FINISHED, IN A STORM");
+        injector.begin();
+        for (int tries = 0; tries < 4; tries++) {
+            world.runFor(400 * MS);
+            scene.finish();
+        }
+        heal();
+        await("an upgrade never finishes", scene::finish);
+        world.count("upgrade: finished");
     }
 
     /** Returns whether the directory now lists just the programs that are running. */

@@ -7,6 +7,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -276,6 +277,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             links.put(address, link);
         }
         return link;
+    }
+
+    @Override
+    public void offer(VersionRange versions) {
+        context.hello = context.hello.offering(versions);
     }
 
     @Override

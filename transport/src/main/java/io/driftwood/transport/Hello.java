@@ -3,18 +3,19 @@ package io.driftwood.transport;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 
 /**
- * The first frame of a connection: {@code magic:i32 version:u16 role:u8 advertised:string token:string process:i64}.
- * The answer is {@code magic:i32 version:u16 refusal:string process:i64}. A welcome has no refusal, and ends with {@code advertised:string}. The magic, the
- * version and the refusal keep their form in every version, so that any two versions can tell each other that they differ.
+ * The first frame of a connection: {@code magic:i32 oldest:u16 role:u8 advertised:string token:string process:i64 newest:u16}.
+ * It offers a range of versions, and one that offers only one may leave out the last field.
+ * The answer is {@code magic:i32 newest:u16 refusal:string process:i64}. A welcome has no refusal, and ends with {@code advertised:string}. Both
+ * keep their form in every version, but for fields at the end, so that any two can tell whether they have one in common.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
  * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
  */
-record Hello(Role role, String advertised, String token, long process) {
-    static final int VERSION = 9;
+record Hello(Role role, String advertised, String token, long process, VersionRange versions) {
     static final int MAX_BYTES = 1024;
 
     /** Begins a refusal that may not hold for long. */
@@ -22,25 +23,43 @@ record Hello(Role role, String advertised, String token, long process) {
 
     private static final int MAGIC = 0x54465244; // "DRFT"
 
+    Hello(Role role, String advertised, String token, long process) {
+        this(role, advertised, token, process, VersionRange.SPOKEN);
+    }
+
     Writer write() {
         return new Writer()
                 .i32(MAGIC)
-                .u16(VERSION)
+                .u16(versions.oldest())
                 .code(role)
                 .string(advertised)
                 .string(token)
-                .i64(process);
+                .i64(process)
+                .u16(versions.newest());
     }
 
-    static Hello read(Reader in) {
-        int version = version(in);
-        if (version != VERSION)
-            throw new MalformedException("this node speaks protocol version " + VERSION + ", not " + version);
-        return new Hello(Role.read(in), in.string(), in.string(), in.i64());
+    /** @throws MalformedException if it offers none of our versions */
+    static Hello read(Reader in, VersionRange ours) {
+        int oldest = version(in);
+        // The rest of an earlier release's hello may have another form.
+        if (oldest < VersionRange.FIRST) throw mismatch(ours, new VersionRange(oldest, oldest));
+        var hello = new Hello(
+                Role.read(in),
+                in.string(),
+                in.string(),
+                in.i64(),
+                new VersionRange(oldest, in.hasMore() ? Math.max(oldest, in.u16()) : oldest));
+        if (!ours.overlaps(hello.versions)) throw mismatch(ours, hello.versions);
+        return hello;
+    }
+
+    private static MalformedException mismatch(VersionRange ours, VersionRange theirs) {
+        return new MalformedException("this node speaks protocol version " + ours + ", not " + theirs);
     }
 
     Writer answer(String refusal) {
-        Writer answer = new Writer().i32(MAGIC).u16(VERSION).string(refusal).i64(process);
+        Writer answer =
+                new Writer().i32(MAGIC).u16(versions.newest()).string(refusal).i64(process);
         return refusal.isEmpty() ? answer.string(advertised) : answer;
     }
 
@@ -49,13 +68,22 @@ record Hello(Role role, String advertised, String token, long process) {
         return in.string();
     }
 
+    /** The newest version that an answer's sender speaks. The answer is left unread. */
+    static int newestIn(Reader answer) {
+        return version(new Reader().wrap(answer.array(), answer.position(), answer.remaining()));
+    }
+
     private static int version(Reader in) {
         if (in.i32() != MAGIC) throw new MalformedException("the peer does not speak Driftwood's protocol");
         return in.u16();
     }
 
     Hello showing(String token) {
-        return new Hello(role, advertised, token, process);
+        return new Hello(role, advertised, token, process, versions);
+    }
+
+    Hello offering(VersionRange next) {
+        return new Hello(role, advertised, token, process, next);
     }
 
     @Override

@@ -23,7 +23,7 @@ final class SocketContext {
     private static final ByteBufAllocator POOL = new PooledByteBufAllocator(true, 2, 4, 8192, 7, 256, 64, false);
 
     final LoopCallbacks loop;
-    final Hello hello;
+    Hello hello;
     final Credentials credentials;
     final MemoryBudget memory;
     final ByteBufAllocator allocator = POOL;

@@ -20,6 +20,7 @@ abstract class SocketLink implements Link {
     SocketLink twin;
 
     long process;
+    int newestVersion;
 
     private boolean listed;
 
@@ -53,6 +54,11 @@ abstract class SocketLink implements Link {
         }
         sendBuffer.add(frame, offset, length);
         return true;
+    }
+
+    @Override
+    public int newestVersion() {
+        return newestVersion;
     }
 
     @Override

@@ -147,7 +147,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         } else if (dialer != null) {
             answered(dialer, frame);
         } else {
-            greeted(Hello.read(frame));
+            greeted(Hello.read(frame, context.hello.versions()));
         }
     }
 
@@ -170,6 +170,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     private void answered(DialedLink.Attempt attempt, Reader answer) {
+        int newestVersion = Hello.newestIn(answer);
         String refusal = Hello.readRefusal(answer);
         if (!refusal.isEmpty()) {
             refuse(refusal);
@@ -177,7 +178,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
         long process = answer.i64();
         String advertised = answer.string();
-        if (attempt.isKept(advertised)) open(attempt.link(), process);
+        if (attempt.isKept(advertised)) open(attempt.link(), process, newestVersion);
         else close();
     }
 
@@ -200,7 +201,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         open(
                 new AcceptedLink(
                         context, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where),
-                hello.process());
+                hello.process(),
+                hello.versions().newest());
     }
 
     private static boolean isCertified(SslHandler tls) {
@@ -211,7 +213,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
     }
 
-    private void open(SocketLink opened, long process) {
+    private void open(SocketLink opened, long process, int newestVersion) {
         if (closed) return;
         if (handshake != null) channel.pipeline().remove(handshake);
         endHandshake();
@@ -219,6 +221,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         Account input = context.memory.open(opened.role() == Link.Role.NODE ? Use.NODE_INPUT : Use.CLIENT_INPUT);
         decoder.chargeTo(new BufferCharge(input, opened.role()));
         link = opened;
+        opened.newestVersion = newestVersion;
         opened.opened(this);
         sockets.deduper.add(opened, process);
     }
@@ -278,6 +281,12 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     void sweep() {
         decoder.sweep();
         if (handshake != null) handshake.sweep();
+        if (link != null && link.newestVersion < context.hello.versions().oldest()) {
+            context.complain(
+                    "closed the link with " + link + ": the cluster has left its version of the protocol behind");
+            close();
+            return;
+        }
         if (link != null) {
             link.sendBuffer.setUnwrittenBytes(unwrittenBytes());
             if (link.sendBuffer.isStalled()) {

@@ -12,6 +12,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -183,7 +184,8 @@ class EventLoopTest {
             write(socket, hello);
             Reader answer =
                     Reader.of(Reader.of(socket.getInputStream().readAllBytes()).bytes());
-            assertEquals("this node speaks protocol version " + Hello.VERSION + ", not 99", Hello.readRefusal(answer));
+            assertEquals(
+                    "this node speaks protocol version " + VersionRange.SPOKEN + ", not 99", Hello.readRefusal(answer));
         }
     }
 

@@ -18,6 +18,11 @@ public interface ForwardingLink extends Link {
     }
 
     @Override
+    default int newestVersion() {
+        return next().newestVersion();
+    }
+
+    @Override
     default boolean isConnected() {
         return next().isConnected();
     }

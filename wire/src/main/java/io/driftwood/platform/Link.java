@@ -4,6 +4,7 @@ import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 
 /**
@@ -42,6 +43,11 @@ public interface Link {
     /** The digest of the token that a program or an operator showed. Empty if it showed none. */
     default String token() {
         return "";
+    }
+
+    /** The newest version of the protocol that the peer offered when it connected to us. */
+    default int newestVersion() {
+        return VersionRange.SPOKEN.newest();
     }
 
     /** Copies the frame into this link's bounded queue. False means that it was dropped. It never blocks. */

@@ -1,5 +1,7 @@
 package io.driftwood.platform;
 
+import io.driftwood.wire.VersionRange;
+
 /** Opens links to nodes. */
 public interface Network {
     /** The one outgoing link to {@code host:port}. It connects when first used, and again after any failure. */
@@ -7,6 +9,14 @@ public interface Network {
 
     /** A link to this address may be needed some day. What it will need, such as what a name stands for, can be learnt now. */
     default void expect(String address) {}
+
+    /** The versions of the protocol that this process's build speaks. */
+    default VersionRange versions() {
+        return VersionRange.SPOKEN;
+    }
+
+    /** From now on a node deals only with peers that speak one of these. */
+    default void offer(VersionRange versions) {}
 
     default Grouping grouping() {
         return Grouping.MEASURED;

@@ -37,6 +37,11 @@ public enum AdminCommand {
     MAINTENANCE(true),
     /** {@code NODES}: answers why they can't all be stopped now, or nothing if they can. It waits for fresh reports. */
     SAFE_TO_STOP(false),
+    /**
+     * Puts the newest version of the protocol that any node speaks in force, or refuses if some node or program does not speak it.
+     * Repeat it for as long as the answer begins with {@link #SWITCHING}.
+     */
+    FINISH_UPGRADE(true),
     /** {@code NODE}: takes a node that holds nothing off the map. If it is still running, it joins again. */
     FORGET(true),
     /**
@@ -71,6 +76,9 @@ public enum AdminCommand {
 
     /** How a refusal ends if the coordinator has only just begun. It has done nothing, and will soon be able to tell. */
     public static final String TOO_SOON = "had time to report. Try again.";
+
+    /** How the answer to {@link #FINISH_UPGRADE} begins, until every shard and running node has the new version. */
+    public static final String SWITCHING = "The cluster is switching to protocol version ";
 
     private final boolean operatorsOnly;
 

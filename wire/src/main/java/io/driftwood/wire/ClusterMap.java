@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param rootShard the shard that keeps the named roots, or 0 until one has opened
  * @param highestNode the highest id ever given to a node. No id goes to two
  * @param highestShard likewise for shards
+ * @param protocol the version of the protocol that is in force: see {@link VersionRange}
  */
 public record ClusterMap(
         long cluster,
@@ -27,7 +28,8 @@ public record ClusterMap(
         int rootShard,
         int highestNode,
         int highestShard,
-        Ancestry ancestry) {
+        Ancestry ancestry,
+        int protocol) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
@@ -48,7 +50,8 @@ public record ClusterMap(
                 root,
                 nodes.size(),
                 shards.size(),
-                Ancestry.NONE);
+                Ancestry.NONE,
+                VersionRange.SPOKEN.oldest());
     }
 
     /**
@@ -264,17 +267,22 @@ public record ClusterMap(
 
     public ClusterMap withAncestry(Ancestry next) {
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next);
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next, protocol);
+    }
+
+    public ClusterMap withProtocol(int next) {
+        return new ClusterMap(
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry, next);
     }
 
     public ClusterMap withVersion(long next) {
         return new ClusterMap(
-                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry);
+                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry, protocol);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
-                cluster, version, next, directoryGroup, shards, rootShard, highest, highestShard, ancestry);
+                cluster, version, next, directoryGroup, shards, rootShard, highest, highestShard, ancestry, protocol);
     }
 
     public ClusterMap withEachNode(UnaryOperator<NodeEntry> change) {
@@ -282,7 +290,8 @@ public record ClusterMap(
     }
 
     public ClusterMap withDirectory(ShardEntry next) {
-        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, ancestry);
+        return new ClusterMap(
+                cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, ancestry, protocol);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -294,7 +303,8 @@ public record ClusterMap(
                         .mapToInt(ShardEntry::id)
                         .findFirst()
                         .orElse(0);
-        return new ClusterMap(cluster, version, nodes, directoryGroup, next, root, highestNode, highest, ancestry);
+        return new ClusterMap(
+                cluster, version, nodes, directoryGroup, next, root, highestNode, highest, ancestry, protocol);
     }
 
     public void write(Writer out) {
@@ -303,6 +313,7 @@ public record ClusterMap(
         out.list(shards, ShardEntry::write).u16(rootShard);
         out.i32(highestNode).u16(highestShard);
         ancestry.write(out);
+        out.u16(protocol);
     }
 
     public static ClusterMap read(Reader in) {
@@ -315,6 +326,7 @@ public record ClusterMap(
                 in.u16(),
                 in.i32(),
                 in.u16(),
-                Ancestry.read(in));
+                Ancestry.read(in),
+                in.u16());
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  * its node's {@link Node#silentMs}. No method here looks like a getter, so it prints as JSON just as it is declared.
  *
  * @param cluster 0 until the cluster has formed
+ * @param protocol the version of the protocol that is in force
  * @param coordinator the node that leads the directory, or 0 if this is only what one node knows by itself
  * @param ready whether the named roots have a shard, and every shard is open and has a leader
  * @param settled whether, besides, every group has just the members that it should, and is led from where it should be
@@ -21,6 +22,7 @@ import java.util.List;
 public record ClusterStatus(
         long cluster,
         long mapVersion,
+        int protocol,
         int coordinator,
         boolean ready,
         boolean settled,
@@ -85,7 +87,8 @@ public record ClusterStatus(
             long uptimeMs,
             long memoryLimitBytes,
             ProcessStats process,
-            DiskStats disk) {
+            DiskStats disk,
+            Build build) {
         void write(Writer out) {
             out.i32(id)
                     .string(address)
@@ -97,6 +100,7 @@ public record ClusterStatus(
             out.i64(incarnation).i64(uptimeMs).i64(memoryLimitBytes);
             process.write(out);
             disk.write(out);
+            build.write(out);
         }
 
         static Node read(Reader in) {
@@ -112,7 +116,8 @@ public record ClusterStatus(
                     in.i64(),
                     in.i64(),
                     ProcessStats.read(in),
-                    DiskStats.read(in));
+                    DiskStats.read(in),
+                    Build.read(in));
         }
     }
 
@@ -213,21 +218,34 @@ public record ClusterStatus(
      * @param silentMs since this coordinator last heard from it, or took over
      * @param handles how many references it held at its latest renewal, or -1 if this coordinator has had none
      * @param heapGrowthBytes how much more the heap holds than when that silence began
+     * @param newestProtocol the newest version of the protocol that it speaks
      */
     public record Program(
-            int id, String name, long minLeaseMs, long leaseMs, long silentMs, long handles, long heapGrowthBytes) {
+            int id,
+            String name,
+            long minLeaseMs,
+            long leaseMs,
+            long silentMs,
+            long handles,
+            long heapGrowthBytes,
+            int newestProtocol) {
         public void write(Writer out) {
             out.i32(id).string(name).i64(minLeaseMs).i64(leaseMs);
-            out.i64(silentMs).i64(handles).i64(heapGrowthBytes);
+            out.i64(silentMs).i64(handles).i64(heapGrowthBytes).u16(newestProtocol);
         }
 
         public static Program read(Reader in) {
-            return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+            return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.u16());
         }
     }
 
     public void write(Writer out) {
-        out.i64(cluster).i64(mapVersion).i32(coordinator).bool(ready).bool(settled);
+        out.i64(cluster)
+                .i64(mapVersion)
+                .u16(protocol)
+                .i32(coordinator)
+                .bool(ready)
+                .bool(settled);
         out.list(problems, (problem, to) -> to.string(problem));
         out.list(notices, (notice, to) -> to.string(notice)).list(shortages, Shortage::write);
         out.i64(objects).i64(bytes).i64(fullCycles).i64(partialCycles).i64(lastFullCycle);
@@ -241,6 +259,7 @@ public record ClusterStatus(
         return new ClusterStatus(
                 in.i64(),
                 in.i64(),
+                in.u16(),
                 in.i32(),
                 in.bool(),
                 in.bool(),

@@ -8,6 +8,7 @@ import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.directory.status.UpgradeProgress;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -142,6 +143,29 @@ final class AdminCommandHandler {
         NodeSelector selector = NodeSelector.of(request.arguments());
         if (selector.in(state.map()).isEmpty()) request.refuse(selector.whyEmpty());
         else stops.askIfSafe(selector, request::answerText);
+    }
+
+    void finishUpgrade(AdminRequest request) {
+        var upgrade = new UpgradeProgress(state.map(), liveness, leases.list());
+        int target = upgrade.target();
+        if (!liveness.isComplete()) {
+            request.refuse("Not every node has " + AdminCommand.TOO_SOON);
+        } else if (target == state.map().protocol()) {
+            String switching = upgrade.switching();
+            request.answerText(
+                    switching.isEmpty()
+                            ? "Protocol version " + target + " is in force, and no running node speaks a later one."
+                            : switching);
+        } else if (!upgrade.obstacles().isEmpty()) {
+            request.refuse("Not every node and program is known to speak protocol version " + target + ". "
+                    + upgrade.obstacles());
+        } else {
+            LOG.info("An operator finishes the upgrade to protocol version {}", target);
+            edit(
+                    request,
+                    map -> map.withProtocol(Math.max(map.protocol(), target)),
+                    () -> request.answerText(AdminCommand.SWITCHING + target + "."));
+        }
     }
 
     void forget(AdminRequest request) {

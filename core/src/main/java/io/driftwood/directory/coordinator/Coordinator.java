@@ -262,6 +262,7 @@ public final class Coordinator {
             case UNDRAIN -> commands.drain(request, false);
             case MAINTENANCE -> commands.maintain(request, maintenance);
             case SAFE_TO_STOP -> commands.checkStop(request, stops);
+            case FINISH_UPGRADE -> commands.finishUpgrade(request);
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");

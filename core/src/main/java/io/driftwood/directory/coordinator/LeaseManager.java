@@ -125,7 +125,7 @@ final class LeaseManager {
             name = name.substring(0, Math.min(name.length(), ProgramTable.MAX_NAME_CHARS));
             name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
             LeaseRange range = leaseMs == 0 ? host.settings().lease() : LeaseRange.exactly(leaseMs);
-            proposals.commit(new DirectoryRecord.AddProgram(nonce, name, token, range), () -> {
+            proposals.commit(new DirectoryRecord.AddProgram(nonce, name, token, from.newestVersion(), range), () -> {
                 joining.remove(nonce);
                 joiningWithToken.merge(token, -1, Integer::sum);
                 sendJoined(from, nonce);
@@ -338,6 +338,7 @@ final class LeaseManager {
                 program.lease().maxMs(),
                 silenceMs(program.id()),
                 lease.handles,
-                Math.max(0, grownBytes - lease.grownBytesThen));
+                Math.max(0, grownBytes - lease.grownBytesThen),
+                program.newestProtocol());
     }
 }

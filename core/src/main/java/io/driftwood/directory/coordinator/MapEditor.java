@@ -184,6 +184,7 @@ final class MapEditor {
                 new ClusterIdentity(state.identity().secret(), next).isConsistent(),
                 "groups have members, all on listed nodes");
         check(next.cluster() == current.cluster(), "a cluster keeps its id");
+        check(next.protocol() >= current.protocol(), "U2: a finished upgrade is never taken back");
         check(
                 next.highestNode() >= current.highestNode() && next.highestShard() >= current.highestShard(),
                 "no id is given out twice");

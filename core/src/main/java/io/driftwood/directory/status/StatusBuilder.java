@@ -6,6 +6,7 @@ import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.wire.Build;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -54,11 +55,16 @@ public final class StatusBuilder {
         return new ClusterStatus(
                 map.cluster(),
                 map.version(),
+                map.protocol(),
                 snapshot.coordinator(),
                 ready,
                 settled,
                 problems.list(),
-                Stream.of(collection.notices(), HostWarnings.notices(nodes), SiteProblems.notices(map))
+                Stream.of(
+                                collection.notices(),
+                                HostWarnings.notices(nodes),
+                                SiteProblems.notices(map),
+                                new UpgradeProgress(map, liveness, snapshot.programs()).notices())
                         .flatMap(List::stream)
                         .toList(),
                 snapshot.shortages(),
@@ -115,6 +121,7 @@ public final class StatusBuilder {
         return new ClusterStatus(
                 map.cluster(),
                 map.version(),
+                map.protocol(),
                 0,
                 false,
                 false,
@@ -171,7 +178,8 @@ public final class StatusBuilder {
                                 List.of(),
                                 List.of(),
                                 NodeReport.Delays.NONE,
-                                1));
+                                1,
+                                Build.UNKNOWN));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {
@@ -187,7 +195,8 @@ public final class StatusBuilder {
                 NANOSECONDS.toMillis(report.uptimeNs()),
                 node.memoryLimitBytes(),
                 report.process(),
-                report.disk());
+                report.disk(),
+                report.build());
     }
 
     private ClusterStatus.Group group(ShardEntry group) {

@@ -51,7 +51,7 @@ class StatusServiceTest {
 
     @Test
     void largeAnswersAreSpreadOverTurns() {
-        programs = Collections.nCopies(10_000, new ClusterStatus.Program(1, "x".repeat(80), 1, 1, 0, 0, 0));
+        programs = Collections.nCopies(10_000, new ClusterStatus.Program(1, "x".repeat(80), 1, 1, 0, 0, 0, 9));
         for (int i = 0; i < 20; i++) ask();
         while (!later.isEmpty()) {
             int before = cyclesAnswered.size();

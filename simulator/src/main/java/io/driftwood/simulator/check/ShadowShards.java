@@ -1,6 +1,7 @@
 package io.driftwood.simulator.check;
 
 import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
@@ -13,6 +14,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -83,7 +85,14 @@ public final class ShadowShards implements AutoCloseable {
         Routes nowhere = new Routes(_ -> {
             throw new AssertionError("a shadow sends nothing");
         });
-        this.context = new ShardContext(new Stillness(), nowhere, settings, relay, new MemoryBudget());
+        this.context = new ShardContext(
+                new Stillness(),
+                nowhere,
+                settings,
+                relay,
+                new MemoryBudget(),
+                new TurnBudget(),
+                new VersionRange(VersionRange.FIRST, Character.MAX_VALUE));
     }
 
     /** The shadows of a cluster that is founded on copies of these shards, of any time. */

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class Cluster implements AutoCloseable {
     final SimulatedNetwork net;
     List<LoopCounts> loops = List.of(LoopCounts.ONE);
     boolean beganEmpty = true;
+    Consumer<Machine> beforeStart = _ -> {};
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
@@ -111,6 +113,11 @@ public final class Cluster implements AutoCloseable {
     /** Each node that starts from now on takes one of these, so it may come back with more loops or fewer. */
     public void loops(List<LoopCounts> choices) {
         loops = choices;
+    }
+
+    /** The task is given each machine whose node is about to start. */
+    public void beforeStart(Consumer<Machine> task) {
+        beforeStart = task;
     }
 
     public Tuning tuning() {

@@ -47,6 +47,7 @@ public final class Machine {
     public void start() {
         if (node != null || gone) return;
         cluster.world.log(this + " starts");
+        cluster.beforeStart.accept(this);
         Tuning tuning = cluster.tuning;
         NodeSettings settings = settings(tuning);
         SimulatedProcess loop = host.start(random);

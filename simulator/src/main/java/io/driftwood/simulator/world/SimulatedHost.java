@@ -1,6 +1,7 @@
 package io.driftwood.simulator.world;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** A machine at one address. It outlives the processes that run on it, one at a time. */
@@ -17,6 +18,9 @@ public final class SimulatedHost {
     /** Whether connections to a dead process are refused at once, or meet silence as when the power is off. */
     boolean refuses = true;
 
+    /** Those of the build that is installed on it. */
+    VersionRange versions;
+
     private long tunnelFreeNs;
 
     /** 0 if its link has no limit. */
@@ -29,6 +33,7 @@ public final class SimulatedHost {
         this.net = net;
         this.name = name;
         this.role = role;
+        versions = net.versions;
     }
 
     public String address() {
@@ -65,6 +70,11 @@ public final class SimulatedHost {
         if (bytesPerSecond == 0) return atNs;
         inFreeNs = Math.max(inFreeNs, atNs) + bytes * World.SECOND / bytesPerSecond;
         return inFreeNs;
+    }
+
+    /** For the next process that starts on it. */
+    public void install(VersionRange build) {
+        versions = build;
     }
 
     public HostTraffic traffic() {

@@ -48,6 +48,11 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public int newestVersion() {
+        return peer.versions.newest();
+    }
+
+    @Override
     public boolean send(byte[] frame, int offset, int length) {
         boolean isQueued = queue(frame, offset, length);
         flush();

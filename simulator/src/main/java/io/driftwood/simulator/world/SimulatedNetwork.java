@@ -3,6 +3,7 @@ package io.driftwood.simulator.world;
 import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ public final class SimulatedNetwork {
 
     final World world;
     final SeededRandom random;
+    VersionRange versions = VersionRange.SPOKEN;
 
     @Nullable
     CostModel costs;
@@ -76,6 +78,11 @@ public final class SimulatedNetwork {
     /** Each process that starts from now on takes one of these. Left to measure, a little cluster would never group. */
     public void groupings(List<Grouping> choices) {
         groupings = choices;
+    }
+
+    /** What is installed on each host that is added from now on. */
+    public void install(VersionRange build) {
+        versions = build;
     }
 
     Grouping drawGrouping(SeededRandom luck) {

@@ -6,6 +6,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.VersionRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,6 +134,11 @@ public final class SimulatedProcess implements Loop, Network {
     @Override
     public Link link(String address) {
         return links.computeIfAbsent(address, to -> SimulatedLink.outgoing(this, host.net.host(to)));
+    }
+
+    @Override
+    public VersionRange versions() {
+        return host.versions;
     }
 
     @Override

@@ -34,6 +34,7 @@ final class AckedObjects implements AutoCloseable {
     private final List<CompletableFuture<Void>> writers = new ArrayList<>();
     private final AtomicLong longestWaitNs = new AtomicLong();
     private volatile boolean running;
+    private boolean mayRepeatCalls = true;
 
     /** Its head has the newest line and the count of lines. */
     record Book(int shard, Ref head, AtomicLong acknowledged) {}
@@ -50,6 +51,12 @@ final class AckedObjects implements AutoCloseable {
 
     List<Book> books() {
         return books;
+    }
+
+    /** For planned work, in which a call that is refused or unknown fails the test. */
+    AckedObjects failingNoCall() {
+        mayRepeatCalls = false;
+        return this;
     }
 
     AckedObjects start() {
@@ -81,7 +88,8 @@ final class AckedObjects implements AutoCloseable {
 
     private void timed(Runnable call) {
         long beganNs = System.nanoTime();
-        insist(call);
+        if (mayRepeatCalls) insist(call);
+        else call.run();
         longestWaitNs.accumulateAndGet(System.nanoTime() - beganNs, Math::max);
     }
 

@@ -56,8 +56,13 @@ final class Deployment implements AutoCloseable {
     }
 
     void start(String cluster, int... nodes) throws IOException {
+        start(LocalNode.command(), cluster, nodes);
+    }
+
+    /** @param launcher the command that runs a node of some build */
+    void start(List<String> launcher, String cluster, int... nodes) throws IOException {
         for (int node : nodes) {
-            List<String> command = new ArrayList<>(LocalNode.command());
+            List<String> command = new ArrayList<>(launcher);
             command.addAll(List.of("--cluster", cluster, "--listen", address(node), "--seeds", seeds()));
             command.addAll(List.of("--data", data(node).toString(), "--host", "host-" + node, "--memory", "256m"));
             var builder = new ProcessBuilder(command).redirectErrorStream(true);
