@@ -70,6 +70,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Backing up a running cluster](online-backup.md) | Hold every shard's writes for one round trip, and copy a checkpoint of that instant | It needs no number in any frame, and keeps causes that pass between programs |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
+| [Rolling upgrades](rolling-upgrades.md) | One version is in force for the wire and the logs. An operator raises it, and each group switches in its own log | Every release so far had stopped every node and program |
 | [Slow nodes](slow-nodes.md) | Compare each node's own delays with the median, and mark an outlier in the map | One throttled node made p99 8 to 20 times as long, under "All is well" |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
 | [Using the nodes that are added](elasticity.md) | Move only whole members, pool each node's memory, and send new objects where there is room | A cluster that had changed was refused at 25 to 50% of its memory, and now at 94 to 99% |
