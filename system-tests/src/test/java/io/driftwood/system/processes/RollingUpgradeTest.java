@@ -85,7 +85,8 @@ class RollingUpgradeTest extends ClusterCase {
     /** The one line that CONTRIBUTING.md says to change. */
     private void compileLaterBuild() throws IOException {
         String source = Files.readString(Path.of("../wire/src/main/java/io/driftwood/wire/VersionRange.java"));
-        String raised = source.replaceFirst("SPOKEN = .*;", "SPOKEN = new VersionRange(" + NOW + ", " + (NOW + 1) + ");");
+        String raised =
+                source.replaceFirst("SPOKEN = .*;", "SPOKEN = new VersionRange(" + NOW + ", " + (NOW + 1) + ");");
         Path file = Files.writeString(directory().resolve("VersionRange.java"), raised);
         String[] arguments = {
             "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", laterClasses(), file.toString()
