@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Units;
 import io.driftwood.bench.BenchCommand;
+import io.driftwood.bench.CallsCommand;
 import io.driftwood.bench.DemoCommand;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             DemoCommand.class,
             BenchCommand.class,
+            CallsCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             InitCommand.class,

@@ -61,6 +61,12 @@ final class Connection {
         return ownLoops != null;
     }
 
+    long requestsSent() {
+        long sent = 0;
+        for (Engine each : engine.all.members()) sent += each.program.requestsSent();
+        return sent;
+    }
+
     long packetsSent() {
         return ownLoops == null ? 0 : ownLoops.packetsSent();
     }

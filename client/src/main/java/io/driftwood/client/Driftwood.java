@@ -222,6 +222,11 @@ public final class Driftwood implements AutoCloseable {
         return membership.current().connection().packetsSent();
     }
 
+    /** How many requests this program has sent to shards since it last joined. Each new try counts, and many may share a packet. */
+    public long requestsSent() {
+        return membership.current().connection().requestsSent();
+    }
+
     /** How long ago the cluster last renewed this program's lease. While all is well, that is under a second. */
     public Duration silence() {
         Engine engine = engine();

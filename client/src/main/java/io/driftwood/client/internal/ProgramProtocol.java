@@ -558,4 +558,9 @@ public final class ProgramProtocol implements Actor {
         if (why != null) caller.failed(why);
         return why == null;
     }
+
+    /** Any thread may ask. */
+    public long requestsSent() {
+        return sessions.requestsSent();
+    }
 }

@@ -1,5 +1,7 @@
 package io.driftwood.client.internal.rpc;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /** How many requests the program has sent and had no answer to, and how long they take, as a measure of how busy it is. */
 final class RequestsInFlight {
     private static final int BUSY = 16;
@@ -19,7 +21,11 @@ final class RequestsInFlight {
     private int count;
     private long meanRoundTripNs;
 
+    /** Any thread may read it. */
+    final AtomicLong everSent = new AtomicLong();
+
     void sent(int requests) {
+        everSent.lazySet(everSent.get() + requests);
         count += requests;
     }
 

@@ -145,6 +145,10 @@ public final class ShardSessions {
         return hasWorkLeft ? 0 : inFlight.lingerNs();
     }
 
+    public long requestsSent() {
+        return inFlight.everSent.get();
+    }
+
     /** Whether the program has many requests in flight. */
     public boolean isBusy() {
         return inFlight.isBusy();
