@@ -92,6 +92,9 @@ final class Adds {
                 Add overwritten = adds.remove(set.field());
                 if (overwritten != null) folded.add(overwritten);
                 known.put(set.field(), set.value());
+            } else if (write instanceof Access.Append append) {
+                flush(folded);
+                if (isReplaced || known.containsKey(append.counter())) known.merge(append.counter(), 1L, Long::sum);
             } else if (write instanceof Access.SetImage set) {
                 flush(folded);
                 replace(set.image());

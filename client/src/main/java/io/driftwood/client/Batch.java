@@ -195,6 +195,15 @@ public final class Batch {
     }
 
     /**
+     * Stores a reference in the field whose number a long holds, adds one to that long, and gives the number. If the object has no such
+     * field, the batch fails with a {@link ConflictException}.
+     */
+    public Result<Long> appendRef(Ref object, int counter, @Nullable Ref value) {
+        on(Op.APPEND_REF, object, counter).value(value);
+        return end(LONG);
+    }
+
+    /**
      * Looks up a key in a {@link io.driftwood.wire.TableLayout table}. Until the next look-up, the batch can work on the
      * value by the handle that this returns. If it does so, and there is none on this shard, that is a conflict.
      * Once the batch has committed, it is an ordinary handle, if the key had a value.

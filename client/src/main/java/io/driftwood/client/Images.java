@@ -53,11 +53,24 @@ final class Images {
             return rewritten(
                     image, out -> ObjectLayout.writeWithBlob(image, field, set.value(), 0, set.value().length, out));
         }
+        if (write instanceof Access.Append append) return withAppended(image, append);
         if (write instanceof Access.PutEntry put) return withEntry(image, put);
         if (write instanceof Access.SetImage set) return set.image().clone();
         Access.Grow grow = (Access.Grow) write;
         long grown = ObjectLayout.grown(header, grow.refs(), grow.longs(), grow.blobs());
         return grown == header ? image : rewritten(image, out -> ObjectLayout.writeGrown(image, grown, out));
+    }
+
+    private static byte[] withAppended(byte[] image, Access.Append append) {
+        long header = Bytes.i64(image, 0);
+        int counterAt =
+                ObjectLayout.longOffset(header, View.checkField(append.counter(), ObjectLayout.longs(header), "long"));
+        long used = Bytes.i64(image, counterAt);
+        if (used < 0 || used >= ObjectLayout.refs(header))
+            throw new ConflictException("there is no field left to append to");
+        Bytes.putI64(image, ObjectLayout.refOffset((int) used), append.stored());
+        Bytes.putI64(image, counterAt, used + 1);
+        return image;
     }
 
     private static byte[] withEntry(byte[] table, Access.PutEntry put) {

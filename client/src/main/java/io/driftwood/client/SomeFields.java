@@ -77,7 +77,7 @@ record SomeFields(int type, int refField, int longField, int bytesField) {
 
     /** What such a write makes of one field can depend on the others. */
     static boolean isReshaping(Access write) {
-        return write instanceof Access.SetImage || write instanceof Access.PutEntry;
+        return write instanceof Access.SetImage || write instanceof Access.PutEntry || write instanceof Access.Append;
     }
 
     boolean areChangedBy(Access write) {

@@ -315,6 +315,19 @@ public final class Transaction {
         write(object, new Access.SetBytes(idOf(object), field, value.clone()));
     }
 
+    /** As {@link Batch#appendRef}, at the instant of the commit. It reads nothing, so appends don't conflict until the object is full. */
+    public synchronized void appendRef(Ref object, int counter, @Nullable Ref value) {
+        write(object, new Access.Append(idOf(object), counter, idOf(value)));
+    }
+
+    /**
+     * For {@link Deferred} changes that will look so many keys up again after a split: the commit no longer validates them in this table.
+     * It does nothing, and returns false, if the attempt has used the table for anything else.
+     */
+    public synchronized boolean withdrawLookUps(Ref table, int count) {
+        return !writes.changes(idOf(table)) && readings.withdrawEntries(table.id, count);
+    }
+
     /** As {@link Batch#swapEntry}. */
     public synchronized void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
         write(table, new Access.PutEntry(idOf(table), key.clone(), Images.checkCapacity(capacity), idOf(value)));

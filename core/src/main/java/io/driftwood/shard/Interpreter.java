@@ -225,15 +225,15 @@ final class Interpreter {
             case VISIT -> readable();
             case FOLLOW -> follow(readable());
             case GET_REF -> results.ref(nextRef(readable()));
-            case GET_LONG -> results.plain().i64(nextLong(readable()));
+            case GET_LONG -> results.plain().i64(nextLong(readableByKey()));
             case GET_BYTES -> {
                 int slot = readable();
                 results.blob(slot, blobField(slot));
             }
             case LOCATE -> locate(in.i64());
             case GET_MOVE -> results.plain().code(state.outgoing.outcomeOf(in.i64()));
-            case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
-            case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readable(), in));
+            case GET_ENTRY -> expect(tables.get(readableByKey(), in, walker, kind));
+            case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readableByKey(), in));
             case GET_ROOT -> results.ref(state.pins.root(NamedRoots.readName(in)));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
@@ -251,7 +251,9 @@ final class Interpreter {
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
-            case SET_ENTRY, SWAP_ENTRY -> expect(tables.write(writable(), in, op == Op.SWAP_ENTRY));
+            case SET_ENTRY, SWAP_ENTRY ->
+                expect(tables.write(operands.target(in), in, op == Op.SWAP_ENTRY, ignoresClaims));
+            case APPEND_REF -> expect(append(writable()));
             case ADD_WITHIN -> addWithin(operands.target(in));
             case SET_IMAGE -> operands.setImage(withoutAdds(writable()), in);
             case SET_ROOT, SWAP_ROOT, CAS_ROOT -> writeRoot(op, NamedRoots.readName(in));
@@ -280,6 +282,10 @@ final class Interpreter {
         if (kind == FrameKind.IMMUTABLE_READ && !ObjectLayout.isImmutable(heap.header(slot)))
             throw new RequestFailure(Outcome.UNCONFIRMED);
         return slot;
+    }
+
+    private int readableByKey() {
+        return mutator.readableByKey(operands.target(in));
     }
 
     private int writable() {
@@ -362,6 +368,17 @@ final class Interpreter {
         BoundedAdd add = BoundedAdd.read(in);
         state.locks.checkAdd(ref, field, heap.getLong(slot, field), add);
         mutator.setLong(slot, field, heap.getLong(slot, field) + add.delta());
+    }
+
+    private boolean append(int slot) {
+        int counter = longField(slot);
+        long ref = operands.value(in);
+        long used = heap.getLong(slot, counter);
+        if (used < 0 || used >= ObjectLayout.refs(heap.header(slot))) return false;
+        mutator.setRef(slot, (int) used, ref);
+        mutator.setLong(slot, counter, used + 1);
+        results.plain().i64(used);
+        return true;
     }
 
     private void writeRef(Op op, int slot) {

@@ -73,7 +73,7 @@ final class Prefetcher {
                 case SET_REF, SWAP_REF, EXPECT_REF -> addRefField(request, 8);
                 case CAS_REF -> addRefField(request, 16);
                 case GET_LONG, GET_BYTES -> addTarget(request, 4);
-                case SET_LONG, SWAP_LONG, ADD, EXPECT_LONG -> addTarget(request, 12);
+                case SET_LONG, SWAP_LONG, ADD, APPEND_REF, EXPECT_LONG -> addTarget(request, 12);
                 case EXPECT_IMAGE -> {
                     note(request.i64());
                     ObjectLayout.skip(request);

@@ -1,9 +1,12 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.shard.access.ClaimTable;
+import io.driftwood.shard.access.EntryLocks;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.Results;
+import io.driftwood.shard.access.Shapes;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.ObjectLayout;
@@ -16,6 +19,7 @@ final class Tables {
     private final Heap heap;
     private final Mutator mutator;
     private final LockTable locks;
+    private final ClaimTable claims;
     private final Operands operands;
     private final Results results;
     private final TableSearch search;
@@ -24,13 +28,14 @@ final class Tables {
         this.heap = parts.heap();
         this.mutator = parts.mutator();
         this.locks = parts.locks();
+        this.claims = parts.claims();
         this.operands = operands;
         this.results = results;
         this.search = new TableSearch(heap);
     }
 
     boolean get(int slot, Reader in, PathWalker walker, FrameKind kind) {
-        int entry = search.find(slot, in);
+        int entry = search.read(slot, in, locks.entries);
         if (entry == TableLayout.NOT_COVERED) return false;
         long value = search.value(slot, entry);
         locks.checkNoAdds(heap.refAt(slot), TableLayout.TAG);
@@ -41,7 +46,7 @@ final class Tables {
     }
 
     boolean expectFits(int slot, Reader in) {
-        int entry = search.find(slot, in);
+        int entry = search.read(slot, in, locks.entries);
         if (entry == TableLayout.NOT_COVERED) return false;
         long most = in.i64();
         long value = search.value(slot, entry);
@@ -57,12 +62,18 @@ final class Tables {
                 && ObjectLayout.blobs(header) <= ObjectLayout.blobs(most);
     }
 
-    boolean write(int slot, Reader in, boolean isSwap) {
-        int keyAt = in.position() + Integer.BYTES;
-        int entry = search.find(slot, in);
-        int keyLength = in.position() - keyAt;
+    boolean write(long table, Reader in, boolean isSwap, boolean ignoresClaims) {
+        int slot = mutator.editableByKey(table);
+        Shapes.checkTable(table, heap.header(slot));
+        int keyLength = in.i32();
+        int keyAt = in.skip(keyLength);
+        if (EntryLocks.suffice(heap.imageBytes(slot), keyLength))
+            locks.entries.checkWritable(table, in.array(), keyAt, keyLength);
+        else mutator.editable(table, ignoresClaims);
+        if (!ignoresClaims) claims.checkFreeToWriteKey(table, in.array(), keyAt, keyLength);
+        int entry = search.find(slot, in.array(), keyAt, keyLength);
         if (entry == TableLayout.NOT_COVERED) return false;
-        int capacity = in.u8();
+        int capacity = locks.entries.capacity(table, in.u8());
         long value = operands.value(in);
         if (value != Refs.NULL && search.entries(slot) >= capacity) return false;
         if (isSwap) results.ref(search.value(slot, entry));

@@ -213,7 +213,7 @@ final class HostileRequests {
             case EXPECT_TYPE -> () -> target(_ -> true).u16(number(2));
             case FOLLOW -> this::follow;
             case GET_REF, GET_LONG, GET_BYTES -> this::field;
-            case EXPECT_REF, SET_REF, SWAP_REF -> () -> field().i64(value());
+            case EXPECT_REF, SET_REF, SWAP_REF, APPEND_REF -> () -> field().i64(value());
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> () -> field().i64(number(3));
             case EXPECT_WITHIN -> () -> field().i64(number(3) - 2).i64(number(6));
             case EXPECT_BYTES, SET_BYTES, SWAP_BYTES -> () -> field().bytes(blob());

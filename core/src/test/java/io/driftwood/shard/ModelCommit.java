@@ -4,6 +4,7 @@ import static io.driftwood.shard.ShardModel.require;
 
 import io.driftwood.shard.ModelLock.Mode;
 import io.driftwood.shard.ModelTransactions.Change;
+import io.driftwood.shard.ModelTransactions.KeyChange;
 import io.driftwood.shard.ModelTransactions.Prepared;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.wire.Bytes;
@@ -45,6 +46,7 @@ final class ModelCommit {
             Op.SET_BYTES,
             Op.SET_IMAGE,
             Op.SET_ENTRY,
+            Op.APPEND_REF,
             Op.GROW,
             Op.ADD_WITHIN,
             Op.SEND,
@@ -56,17 +58,21 @@ final class ModelCommit {
     private final Reader in;
     private final List<ModelLock> locks = new ArrayList<>();
     private final List<Change> changes = new ArrayList<>();
+    private final List<KeyChange> keyChanges = new ArrayList<>();
     private final List<Long> pins = new ArrayList<>();
     private final List<Long> sparePins = new ArrayList<>();
     private final TreeMap<String, Long> roots = new TreeMap<>();
     private final TreeMap<Long, ModelObject> puts = new TreeMap<>();
     private boolean prepares;
+    private long keyBytes;
 
     // Of the object that is being edited.
     private long object;
     private boolean isWritten;
     private boolean isReshaped;
     private boolean endsWithIdleGrow;
+    private boolean isExclusive;
+    private final List<KeyChange> keys = new ArrayList<>();
     private int highestLong;
     private final List<Long> stored = new ArrayList<>();
     private final List<ModelLock> adds = new ArrayList<>();
@@ -151,9 +157,10 @@ final class ModelCommit {
 
         long editBytes = Math.max(
                 0,
-                changes.stream()
-                        .mapToLong(change -> state.growth(change.object(), change.after()))
-                        .sum());
+                keyBytes
+                        + changes.stream()
+                                .mapToLong(change -> state.growth(change.object(), change.after()))
+                                .sum());
         long putBytes = puts.entrySet().stream()
                 .mapToLong(put -> Math.max(0, state.growth(put.getKey(), put.getValue())))
                 .sum();
@@ -168,7 +175,7 @@ final class ModelCommit {
                 pins.addAll(List.of(lock.object(), lock.detail()));
         state.roots.putAll(roots);
         state.roots.values().removeIf(ref -> ref == Refs.NULL);
-        return new Prepared(locks, changes, pins, sparePins, editBytes);
+        return new Prepared(locks, changes, keyChanges, pins, sparePins, editBytes);
     }
 
     /** The operands that come next, to be read a second time. */
@@ -178,12 +185,20 @@ final class ModelCommit {
 
     private void guards() {
         TreeMap<Long, Set<ModelLock>> byObject = new TreeMap<>();
+        List<ModelLock> parts = new ArrayList<>();
         while (in.hasMore() && GUARDS.contains(Op.read(ahead()))) {
             Op op = Op.read(in);
             Reader operands = ahead();
             model.perform(op, false);
             if (op == Op.EXPECT_LEASE || op == Op.EXPECT_TYPE || !prepares) continue;
             long read = op == Op.EXPECT_ROOT ? Refs.claimOnRoot(operands.bytes()) : operands.i64();
+            if (op == Op.EXPECT_ENTRY || (op == Op.EXPECT_LONG && ModelTable.isTable(state.get(read)))) {
+                parts.add(
+                        op == Op.EXPECT_LONG
+                                ? new ModelLock(Mode.READ_TAG, read, 0)
+                                : ModelLock.onKey(Mode.READ_KEY, read, operands.bytes()));
+                continue;
+            }
             byObject.computeIfAbsent(read, _ -> new LinkedHashSet<>())
                     .add(
                             switch (op) {
@@ -203,6 +218,13 @@ final class ModelCommit {
                 locks.add(lock);
             }
         });
+        for (ModelLock part : parts) {
+            require(!state.isFrozen(part.object()), Outcome.FROZEN);
+            model.requireFreeFor(
+                    part.object(),
+                    part.mode() == Mode.READ_TAG ? ClaimedUse.READ_NO_LONG : ClaimedUse.readOfKey((int) part.detail()));
+        }
+        locks.addAll(parts);
     }
 
     private static ClaimedUse useOf(ModelLock lock) {
@@ -242,10 +264,31 @@ final class ModelCommit {
         object = target;
     }
 
+    /** A prepare that changes only keys of a table locks only those. */
+    private void keepByKey() {
+        ModelObject after = model.state.get(object);
+        keyBytes += Math.max(
+                state.growth(object, after), after.bytes() - state.get(object).bytes());
+        for (KeyChange each : keys) {
+            locks.add(ModelLock.onKey(each.inserts() ? Mode.INSERT_KEY : Mode.WRITE_KEY, object, each.key()));
+            if (each.value() != Refs.NULL) pins.add(each.value());
+        }
+        keyChanges.addAll(keys);
+        isWritten = false;
+        isReshaped = false;
+    }
+
     private void endObject() {
         if (endsWithIdleGrow) model.writable(object);
         isWritten |= endsWithIdleGrow;
+        isExclusive |= endsWithIdleGrow;
         endsWithIdleGrow = false;
+        if (prepares && !keys.isEmpty()) {
+            if (isExclusive || !adds.isEmpty()) model.writable(object);
+            else keepByKey();
+        }
+        keys.clear();
+        isExclusive = false;
         if (isReshaped && prepares) state.transactions.requireNoAdds(object, ModelLock.ALL_LONGS);
         if (isWritten) {
             ModelObject after = model.state.get(object);
@@ -269,20 +312,35 @@ final class ModelCommit {
         operands.i64();
         endsWithIdleGrow = op == Op.GROW && skipsIdleGrow(operands);
         if (endsWithIdleGrow) return;
-        ModelObject before = model.state.get(op == Op.ADD_WITHIN ? model.addable(object) : model.writable(object));
-        int field = op == Op.ADD_WITHIN || op == Op.SET_LONG ? operands.i32() : -1;
+        ModelObject before = model.state.get(
+                switch (op) {
+                    case ADD_WITHIN -> model.addable(object);
+                    case SET_ENTRY -> model.writableByKey(object);
+                    default -> model.writable(object);
+                });
+        isExclusive |= op != Op.ADD_WITHIN && op != Op.SET_ENTRY;
+        boolean readsLong = op == Op.ADD_WITHIN || op == Op.APPEND_REF;
+        int field = readsLong || op == Op.SET_LONG ? operands.i32() : -1;
         if (op == Op.ADD_WITHIN && field >= 0 && field < before.longs().size())
             model.requireFreeFor(object, ClaimedUse.addTo(field));
         // Only adds to ascending fields share their object.
-        if (op == Op.ADD_WITHIN && field >= 0 && field <= highestLong) {
+        if (readsLong && field >= 0 && field <= highestLong) {
             model.writable(object);
             isReshaped = true;
+            isExclusive = true;
         }
         highestLong = Math.max(highestLong, field);
         model.perform(op, false);
         if (op == Op.ADD_WITHIN)
             adds.add(new ModelLock(Mode.ADD, object, field, operands.i64(), operands.i64(), operands.i64()));
-        if (op == Op.SET_REF || op == Op.SET_ENTRY) stored.add(Bytes.i64(in.array(), in.position() - 8));
+        if (op == Op.SET_REF || op == Op.SET_ENTRY || op == Op.APPEND_REF)
+            stored.add(Bytes.i64(in.array(), in.position() - 8));
+        if (op == Op.SET_ENTRY)
+            keys.add(new KeyChange(
+                    object,
+                    operands.bytes(),
+                    stored.getLast(),
+                    model.state.get(object).bytes() > before.bytes()));
         isReshaped |= op == Op.SET_BYTES
                 || op == Op.SET_IMAGE
                 || model.state.get(object).bytes() != before.bytes();

@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.TableLayout;
 import java.math.BigInteger;
 
 /**
@@ -15,6 +16,11 @@ record ModelLock(Mode mode, long object, long detail, long delta, long least, lo
         READ,
         WRITE,
         ADD,
+        /** These four are on a table, and the detail is the hash of a key. */
+        READ_TAG,
+        READ_KEY,
+        WRITE_KEY,
+        INSERT_KEY,
         SEND,
         ACKNOWLEDGE
     }
@@ -24,7 +30,23 @@ record ModelLock(Mode mode, long object, long detail, long delta, long least, lo
     }
 
     boolean isExclusive() {
-        return mode != Mode.READ && mode != Mode.ADD;
+        return mode == Mode.WRITE || mode == Mode.SEND || mode == Mode.ACKNOWLEDGE;
+    }
+
+    static ModelLock onKey(Mode mode, long table, byte[] key) {
+        return new ModelLock(mode, table, TableLayout.hash(key, 0, key.length));
+    }
+
+    boolean writesKey() {
+        return mode == Mode.WRITE_KEY || mode == Mode.INSERT_KEY;
+    }
+
+    boolean isOnPartOfTable() {
+        return writesKey() || mode == Mode.READ_KEY || mode == Mode.READ_TAG;
+    }
+
+    boolean isOn(byte[] key) {
+        return (writesKey() || mode == Mode.READ_KEY) && detail == TableLayout.hash(key, 0, key.length);
     }
 
     /** Whether an add's sum is below its bounds, for a side of -1, or above them, for 1. */

@@ -222,6 +222,7 @@ final class ModelState {
         ModelObject object = objects.get(value);
         if (object == null) return value == Refs.NULL;
         transactions.requireNoWriter(value);
+        transactions.requireNoKeyWriters(value);
         return object.type() == ObjectLayout.type(most)
                 && object.type() <= ObjectLayout.MAX_USER_TYPE
                 && object.refs().size() <= ObjectLayout.refs(most)

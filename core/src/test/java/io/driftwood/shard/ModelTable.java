@@ -16,9 +16,12 @@ record ModelTable(ModelObject object, byte[] key, int entry) {
         return size <= 255 && object.longs().size() == 1 && object.blobs().size() == size + 2;
     }
 
-    static ModelTable of(ModelObject object, Reader in) {
+    static byte[] readKey(ModelObject object, Reader in) {
         if (!isTable(object)) throw new RequestFailure(Outcome.BAD_ARGUMENT);
-        byte[] key = in.bytes();
+        return in.bytes();
+    }
+
+    static ModelTable of(ModelObject object, byte[] key) {
         List<byte[]> blobs = object.blobs();
         if (Arrays.compareUnsigned(key, blobs.getFirst()) < 0 || Arrays.compareUnsigned(key, blobs.getLast()) >= 0)
             throw new RequestFailure(Outcome.CONFLICT);

@@ -21,7 +21,14 @@ final class ModelTransactions {
 
     /** @param sparePins those of a new image that its object has already, which a shard may leave out */
     record Prepared(
-            List<ModelLock> locks, List<Change> changes, List<Long> pins, List<Long> sparePins, long reservedBytes) {}
+            List<ModelLock> locks,
+            List<Change> changes,
+            List<KeyChange> keyChanges,
+            List<Long> pins,
+            List<Long> sparePins,
+            long reservedBytes) {}
+
+    record KeyChange(long table, byte[] key, long value, boolean inserts) {}
 
     record Change(long object, ModelObject before, ModelObject after) {
         /** What others have added since the prepare is kept. */
@@ -51,6 +58,18 @@ final class ModelTransactions {
         requireNone(ref, ModelLock::isExclusive);
     }
 
+    void requireNoKeyWriters(long ref) {
+        requireNone(ref, ModelLock::writesKey);
+    }
+
+    void requireNoKeyUsers(long ref) {
+        requireNone(ref, ModelLock::isOnPartOfTable);
+    }
+
+    void requireKeyFree(long ref, byte[] key, boolean toWrite) {
+        requireNone(ref, lock -> lock.isOn(key) && (toWrite || lock.writesKey()));
+    }
+
     void requireUnread(long ref) {
         requireNone(ref, lock -> lock.mode() == Mode.READ);
     }
@@ -72,6 +91,7 @@ final class ModelTransactions {
         long ref = add.object();
         for (long field : new long[] {ModelLock.ALL_LONGS, add.detail()})
             requireNone(ref, lock -> lock.mode() == Mode.READ && lock.detail() == field);
+        requireNoKeyUsers(ref);
         if (!isWithinBounds(add, value)) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref, add.detail(), value);
     }
 
@@ -111,6 +131,11 @@ final class ModelTransactions {
             ModelObject now = state.get(lock.object());
             int field = (int) lock.detail();
             state.force(lock.object(), now.withLong(field, now.longs().get(field) + lock.delta()));
+        }
+        for (KeyChange change : ended.keyChanges) {
+            if (!commits || !state.objects.containsKey(change.table)) continue;
+            ModelTable table = ModelTable.of(state.get(change.table), change.key);
+            if (change.inserts || table.entry() >= 0) state.force(change.table, table.with(change.value));
         }
         for (Change change : ended.changes)
             if (commits && state.objects.containsKey(change.object))

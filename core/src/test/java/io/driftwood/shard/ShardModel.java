@@ -16,6 +16,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.SizeClasses;
+import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -134,11 +135,12 @@ final class ShardModel {
             case GET_MOVE -> out.code(state.outcomeOf(in.i64()));
             case EXPECT_IMAGE -> expectImage(state.get(withoutAdds(readable(target()))), ModelObject.read(in));
             case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
-            case GET_ENTRY -> getEntry(readable(target()));
-            case EXPECT_ENTRY -> expect(ModelTable.of(visible(), in).value() == target());
+            case GET_ENTRY -> getEntry(readableByKey(target()));
+            case EXPECT_ENTRY -> expect(entry(readableByKey(target()), false).value() == target());
             case EXPECT_ENTRY_FITS ->
-                expect(state.fits(ModelTable.of(visible(), in).value(), in.i64()));
-            case SET_ENTRY, SWAP_ENTRY -> writeEntry(op, writable());
+                expect(state.fits(entry(readableByKey(target()), false).value(), in.i64()));
+            case SET_ENTRY, SWAP_ENTRY -> writeEntry(op, writableByKey(target()));
+            case APPEND_REF -> append(writable());
             case SET_IMAGE -> setImage(withoutAdds(writable()), ModelObject.read(in));
             case PUTS -> throw new RequestFailure(Outcome.BAD_ARGUMENT);
             case CLAIM -> state.claim(in.i64(), in.i64(), in.u16(), ClaimTable.readObjects(in), out);
@@ -205,10 +207,23 @@ final class ShardModel {
     }
 
     private long readable(long ref) {
+        state.transactions.requireNoKeyWriters(readableByKey(ref));
+        return ref;
+    }
+
+    private ModelTable entry(long ref, boolean toWrite) {
+        byte[] key = ModelTable.readKey(state.get(ref).publicImage(), in);
+        state.transactions.requireKeyFree(ref, key, toWrite);
+        if (toWrite) requireFreeFor(ref, ClaimedUse.writeOfKey(TableLayout.hash(key, 0, key.length)));
+        return ModelTable.of(state.get(ref), key);
+    }
+
+    private long readableByKey(long ref) {
         ModelObject object = state.get(existing(ref));
         if (object.type() == ObjectLayout.FORWARDER)
             throw new RequestFailure(Outcome.MOVED, ref, object.refs().getFirst());
-        checkSettled(ref);
+        require(object.type() != ObjectLayout.BLANK, Outcome.UNDELIVERED);
+        state.transactions.requireNoWriter(ref);
         require(object.isReadable());
         return ref;
     }
@@ -240,10 +255,11 @@ final class ShardModel {
     void checkSettled(long ref) {
         require(state.get(ref).type() != ObjectLayout.BLANK, Outcome.UNDELIVERED);
         state.transactions.requireNoWriter(ref);
+        state.transactions.requireNoKeyWriters(ref);
     }
 
     private long unfrozen(long ref) {
-        require(!state.isFrozen(readable(ref)), Outcome.FROZEN);
+        require(!state.isFrozen(readableByKey(ref)), Outcome.FROZEN);
         require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
         return ref;
     }
@@ -257,13 +273,23 @@ final class ShardModel {
         return ref;
     }
 
+    long writableByKey(long ref) {
+        state.transactions.requireUnread(unfrozen(ref));
+        return mutable(ref);
+    }
+
     long addable(long ref) {
+        return mutable(readable(ref));
+    }
+
+    private long mutable(long ref) {
         require(!state.get(unfrozen(ref)).isImmutable());
         return ref;
     }
 
     private long movable(long ref) {
-        state.transactions.requireUnread(unfrozen(ref));
+        state.transactions.requireUnread(unfrozen(readable(ref)));
+        state.transactions.requireNoKeyUsers(ref);
         return ref;
     }
 
@@ -276,7 +302,7 @@ final class ShardModel {
     }
 
     private long longField() {
-        long ref = readable(target());
+        long ref = readableByKey(target());
         return state.get(ref).longs().get(settledLong(ref));
     }
 
@@ -296,8 +322,6 @@ final class ShardModel {
         return field;
     }
 
-    private record Edge(int field, int times, List<Edge> below) {}
-
     private Writer read(long ref) {
         require(kind != FrameKind.IMMUTABLE_READ || state.get(ref).isImmutable());
         return state.get(withoutAdds(ref)).publicImage().write(out);
@@ -306,49 +330,36 @@ final class ShardModel {
     private Writer follow(long ref, boolean isShown) {
         require(kind != FrameKind.IMMUTABLE_READ || state.get(ref).isImmutable());
         if (isShown) read(ref);
-        for (Edge edge : edges(in.u16())) follow(ref, edge);
+        for (ModelEdge edge : ModelEdge.readAll(in, in.u16())) follow(ref, edge);
         return out;
     }
 
-    private List<Edge> edges(int count) {
-        List<Edge> edges = new ArrayList<>();
-        while (count > 0) {
-            int field = in.i32();
-            int times = in.u16() & 0x7FFF;
-            int below = in.u16();
-            require(field >= -1 && times >= 1 && times <= 4096 && below < count && below < 1024);
-            edges.add(new Edge(field, times, edges(below)));
-            count -= 1 + below;
-        }
-        return edges;
-    }
-
-    private void follow(long from, Edge edge) {
-        if (edge.field == -1) {
+    private void follow(long from, ModelEdge edge) {
+        if (edge.field() == -1) {
             List<Long> refs = state.get(from).publicImage().refs();
-            int count = Math.min(refs.size(), edge.times);
+            int count = Math.min(refs.size(), edge.times());
             out.u16(count);
-            for (long ref : refs.subList(0, count)) show(ref, true, edge.below);
+            for (long ref : refs.subList(0, count)) show(ref, true, edge.below());
             return;
         }
         List<Long> passed = new ArrayList<>(List.of(from));
-        while (passed.size() <= edge.times) {
+        while (passed.size() <= edge.times()) {
             List<Long> refs = state.get(passed.getLast()).publicImage().refs();
-            long next = edge.field < refs.size() ? refs.get(edge.field) : Refs.NULL;
-            if (!show(next, edge.times == 1 || !passed.contains(next), edge.below)) return;
+            long next = edge.field() < refs.size() ? refs.get(edge.field()) : Refs.NULL;
+            if (!show(next, edge.times() == 1 || !passed.contains(next), edge.below())) return;
             passed.add(next);
         }
     }
 
     /** Returns whether it was present. */
-    private boolean show(long ref, boolean isWanted, List<Edge> below) {
+    private boolean show(long ref, boolean isWanted, List<ModelEdge> below) {
         ModelObject object = isWanted ? state.objects.get(ref) : null;
         if (object != null && kind == FrameKind.IMMUTABLE_READ && !object.isImmutable()) object = null;
         if (object != null) checkSettled(ref);
         out.i64(ref).bool(object != null && object.isReadable());
         if (object == null || !object.isReadable()) return false;
         read(ref);
-        for (Edge edge : below) follow(ref, edge);
+        for (ModelEdge edge : below) follow(ref, edge);
         return true;
     }
 
@@ -372,6 +383,15 @@ final class ShardModel {
         long old = state.get(ref).longs().get(field);
         state.transactions.admit(add, old);
         return state.put(ref, state.get(ref).withLong(field, old + add.delta()));
+    }
+
+    private Writer append(long ref) {
+        int counter = settledLong(ref);
+        long value = value(in.i64());
+        long used = state.get(ref).longs().get(counter);
+        expect(used >= 0 && used < state.get(ref).refs().size());
+        state.put(ref, state.get(ref).withRef((int) used, value).withLong(counter, used + 1));
+        return hasNames ? out.i64(used) : out;
     }
 
     private long allocate() {
@@ -433,17 +453,17 @@ final class ShardModel {
     }
 
     private boolean getEntry(long ref) {
-        ModelTable table = ModelTable.of(state.get(ref).publicImage(), in);
+        ModelTable table = entry(ref, false);
         state.transactions.requireNoAdds(ref, 0);
         found = table.value();
         out.i64(table.object().longs().getFirst()).u8(table.size());
         boolean isShown = in.bool();
         if (isShown && state.objects.containsKey(found)) checkSettled(found);
-        return show(found, isShown, edges(in.u16()));
+        return show(found, isShown, ModelEdge.readAll(in, in.u16()));
     }
 
     private Writer writeEntry(Op op, long ref) {
-        ModelTable table = ModelTable.of(state.get(ref), in);
+        ModelTable table = entry(ref, true);
         int capacity = in.u8();
         long value = value(in.i64());
         expect(value == Refs.NULL || table.size() < capacity);

@@ -19,6 +19,15 @@ public record ClaimedUse(boolean writes, int longsRead, int longsAdded) {
     /** It reads only references or bytes. */
     public static final ClaimedUse READ_NO_LONG = new ClaimedUse(false, 0, 0);
 
+    /** X12: a table has only one long, so the bits stand for classes of its keys. Who has lost at one key then holds up few others. */
+    public static ClaimedUse readOfKey(int keyHash) {
+        return readOf(Math.floorMod(keyHash, BITS));
+    }
+
+    public static ClaimedUse writeOfKey(int keyHash) {
+        return addTo(Math.floorMod(keyHash, BITS));
+    }
+
     public static ClaimedUse readOf(int longField) {
         return new ClaimedUse(false, bit(longField), 0);
     }

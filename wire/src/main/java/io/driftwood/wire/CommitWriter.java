@@ -113,6 +113,10 @@ public final class CommitWriter {
         out.code(Op.SET_ENTRY).i64(table).bytes(key).u8(capacity).i64(ref);
     }
 
+    public static void appendRef(Writer out, long target, int counter, long ref) {
+        out.code(Op.APPEND_REF).i64(target).i32(counter).i64(ref);
+    }
+
     /** @param message one of this request's puts, on this shard */
     public static void send(Writer out, long channel, long message) {
         out.code(Op.SEND).i64(channel).i64(message);

@@ -146,6 +146,11 @@ public enum Op implements Coded {
     SET_ROOT(54, Access.WRITES),
     /** {@code target field delta:i64 least:i64 most:i64 ->}. The request ends in OUT_OF_BOUNDS unless the sum is within the bounds. */
     ADD_WITHIN(55, Access.WRITES),
+    /**
+     * {@code target field ref -> index:i64}. The long field counts the references that are in use. This stores one more after those, and
+     * counts it. It is a CONFLICT if there is no such reference field.
+     */
+    APPEND_REF(57, Access.WRITES),
     /** {@code (blank:i64 image)... ->}. Gives leased blanks their images. It ends a {@link CommitWriter transaction's changes}, and is not for batches. */
     PUTS(56, Access.WRITES);
 

@@ -2,6 +2,7 @@ package io.driftwood.wire;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
 
 /**
  * A table is an object of a certain shape, in which a shard can look up a key: a node of a B-tree, with fence keys.
@@ -29,6 +30,13 @@ public final class TableLayout {
     public static boolean isTable(long header) {
         int entries = ObjectLayout.refs(header);
         return entries <= MAX_ENTRIES && ObjectLayout.longs(header) == 1 && ObjectLayout.blobs(header) == entries + 2;
+    }
+
+    /** Stands for a key in locks and claims. */
+    public static int hash(byte[] key, int at, int length) {
+        CRC32C hash = new CRC32C();
+        hash.update(key, at, length);
+        return (int) hash.getValue();
     }
 
     /**

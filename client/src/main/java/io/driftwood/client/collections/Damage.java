@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
 import java.util.Arrays;
@@ -42,22 +43,22 @@ final class Damage {
     }
 
     /** Whether an entry of an index is missing from its map, in a cluster that has had a loss. It may only have changed since. */
-    static CompletableFuture<Boolean> isSuspect(BTree map, Scan.Item item) {
+    static CompletableFuture<Boolean> isSuspect(BTree map, Source reader, byte[] key, @Nullable View value) {
         if (!map.schema.heap().hasHadLoss()) return CompletableFuture.completedFuture(false);
-        Ref indexed = Objects.requireNonNull(item.value()).ref();
-        TypedScope scope = map.scopeFor(item.source());
+        Ref indexed = Objects.requireNonNull(value).ref();
+        TypedScope scope = map.scopeFor(reader);
         return CompletableFuture.completedFuture(new Source(scope))
-                .thenCompose(source -> map.lookUp(source, keyInMap(item.key()), null))
+                .thenCompose(source -> map.lookUp(source, keyInMap(key), null))
                 .thenApply(found -> !Objects.equals(indexed, found.value()))
                 .whenComplete((isSuspect, failure) -> scope.close());
     }
 
     /** Fails if an index has an entry that its map has not, since no write to the map would ever remove that. */
-    static void ruleOutInIndex(BTree map, BTree index, Scan.Item item) {
-        try (TypedScope scope = map.scopeFor(item.source())) {
+    static void ruleOutInIndex(BTree map, BTree index, Source reader, byte[] key) {
+        try (TypedScope scope = map.scopeFor(reader)) {
             scope.update(tx -> {
-                Ref indexed = valueOf(index, tx, item.key());
-                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, keyInMap(item.key()))))
+                Ref indexed = valueOf(index, tx, key);
+                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, keyInMap(key))))
                     throw found("this index of the map");
             });
         }

@@ -1,12 +1,9 @@
 package io.driftwood.client.collections;
 
-import static io.driftwood.client.collections.ListPages.FULL_PAGES;
 import static io.driftwood.client.collections.ListPages.MAX_PAGES;
-import static io.driftwood.client.collections.ListPages.USED;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
-import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
@@ -14,8 +11,6 @@ import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
-import io.driftwood.client.Scope;
-import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Fetch;
@@ -44,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each call takes a {@link Context}. In a scope, a call on one element is linearizable. In a transaction, every call is a
  * part of it.
  *
- * <p>Its {@link ListPages pages} go round the nodes. A page counts the elements that it holds, so appending is one batch on
- * one shard. Appends start only at a page whose predecessors are all full; the header has a hint of which.
+ * <p>Its {@link ListPages pages} go round the nodes. {@link ListEnd} says how it grows.
  */
 public final class HeapList<T> implements AutoCloseable {
     /** Gives room for 2<sup>30</sup> elements. */
@@ -59,9 +53,6 @@ public final class HeapList<T> implements AutoCloseable {
     private final Reopening<ListPages> opened;
     private final Relearning relearning;
     private final int pageSize;
-
-    /** The first page that is not full, at the instant when it held {@code used}. */
-    private record End(int page, int used) {}
 
     private HeapList(Schema schema, @Nullable String name, Class<T> type, Function<TypedScope, Ref> locate) {
         this.schema = schema;
@@ -125,7 +116,7 @@ public final class HeapList<T> implements AutoCloseable {
         Context context = Parts.forOneCall(caller);
         return opened.name.read(
                 context,
-                () -> context instanceof TypedTransaction tx ? indexOf(end(tx)) : learnSize((TypedScope) context));
+                () -> context instanceof TypedTransaction tx ? end(tx).size(tx) : learnSize((TypedScope) context));
     }
 
     /** A copy of an element, or null if that is null. */
@@ -313,72 +304,51 @@ public final class HeapList<T> implements AutoCloseable {
                 }));
     }
 
-    /** Appends an object and returns its index. Appends contend for the last page: to load a long list, size it first. */
+    /**
+     * Appends an object and returns its index. To know that, a transaction has to read the size, and so conflicts with any other that
+     * appends: see {@link #append}.
+     */
     public long add(Context context, Handle<T> element) {
-        return append(context, MapWriter.Value.at(Objects.requireNonNull(element)));
+        return addAtEnd(context, MapWriter.Value.at(Objects.requireNonNull(element)));
     }
 
     /** The same, for a new object, which is made beside its page. */
     public long add(Context context, T element) {
-        return append(context, MapWriter.Value.of(element));
+        return addAtEnd(context, MapWriter.Value.of(element));
     }
 
-    private long append(Context caller, MapWriter.Value<T> element) {
+    private long addAtEnd(Context caller, MapWriter.Value<T> element) {
         Context context = Parts.forOneCall(caller);
-        return opened.name.write(context, () -> appendAtEnd(context, element));
+        return opened.name.write(
+                context,
+                () -> context instanceof TypedTransaction tx
+                        ? tx.raw().exclusively(() -> end(tx).add(tx, element))
+                        : end(context).add((TypedScope) context, element));
     }
 
-    private long appendAtEnd(Context context, MapWriter.Value<T> element) {
-        if (context instanceof TypedTransaction tx)
-            return tx.raw().exclusively(() -> append(tx, withRoom(tx, end(tx)), element));
-        TypedScope scope = (TypedScope) context;
-        while (true) {
-            try {
-                return append(scope, withRoom(scope, end(scope)), element);
-            } catch (ConflictException lostTheRace) {
-                // The scope is for this one call, so its deadline is the time that is left.
-                if (scope.raw().deadline().toMillis() == 0) throw Parts.lostRace();
-            }
+    /** As {@link #add}, but the index is chosen at the commit. So transactions that append don't conflict with each other. */
+    public void append(Context context, Handle<T> element) {
+        appendAtEnd(context, MapWriter.Value.at(Objects.requireNonNull(element)));
+    }
+
+    public void append(Context context, T element) {
+        appendAtEnd(context, MapWriter.Value.of(element));
+    }
+
+    private void appendAtEnd(Context context, MapWriter.Value<T> element) {
+        if (!(context instanceof TypedTransaction tx)) {
+            addAtEnd(context, element);
+            return;
         }
-    }
-
-    private End withRoom(Context caller, End end) {
-        if (end.page == MAX_PAGES) throw new BadArgumentException(Limit.LIST_PAGES.reached());
-        if (end.used == 0 && end.page > 0) {
-            // Only a hint, and true whenever it lands, so nobody waits for it.
-            try (Scope scope = Parts.scopeFor(heap, caller)) {
-                ListPages pages = pages(caller);
-                var unused = scope.async().setLong(pages.header(), FULL_PAGES, pages.fullPages.get());
-            }
-        }
-        return end;
-    }
-
-    private long append(TypedScope scope, End end, MapWriter.Value<T> element) {
-        ListPages pages = pages(scope);
-        Ref page = pages.make(scope, end.page);
-        Batch batch = scope.raw().batch().expectLong(page, USED, end.used);
-        if (end.page == 0) batch.grow(page, pages.fieldsFor(0, end.used), 1, 0);
-        T record = element.record();
-        Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
-        batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
-        return Parts.decide(batch::commit, () -> {
-            pages.knownSize.accumulateAndGet(indexOf(end) + 1, Math::max);
-            return indexOf(end);
+        opened.name.joinIfTransaction(tx);
+        tx.raw().exclusively(() -> {
+            end(tx).append(tx, element);
+            return true;
         });
     }
 
-    private long append(TypedTransaction caller, End end, MapWriter.Value<T> element) {
-        Transaction tx = caller.raw();
-        ListPages pages = pages(caller);
-        Ref page = pages.make(caller, end.page);
-        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages.fieldsFor(0, end.used), 1, 0);
-        T record = element.record();
-        Ref stored =
-                record != null ? tx.create(Place.near(page), schema.encode(record)) : Handle.refOf(element.handle());
-        tx.setRef(page, end.used, stored);
-        tx.setLong(page, USED, end.used + 1L);
-        return indexOf(end);
+    private ListEnd<T> end(Context caller) {
+        return new ListEnd<>(schema, pages(caller));
     }
 
     /**
@@ -422,37 +392,6 @@ public final class HeapList<T> implements AutoCloseable {
         opened.close();
     }
 
-    private End end(TypedScope caller) {
-        Scope scope = caller.raw();
-        ListPages pages = pages(caller);
-        for (int number = pages.fullPages.get(); number < MAX_PAGES; number = pages.fullPages.get()) {
-            Ref page = pages.find(caller, number);
-            int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
-            if (used < pageSize) return new End(number, used);
-            pages.fullPages.accumulateAndGet(
-                    Math.max(number + 1, (int) scope.getLong(pages.header(), FULL_PAGES)), Math::max);
-        }
-        return new End(MAX_PAGES, 0);
-    }
-
-    /** Full pages stay full, so only those from the end on need validating, and may have this transaction's own elements. */
-    private End end(TypedTransaction tx) {
-        try (TypedScope scope = schema.in(Parts.scopeFor(heap, tx))) {
-            for (int number = end(scope).page; number < MAX_PAGES; number++) {
-                Ref page = pages(tx).find(tx, number);
-                int used = page == null
-                        ? pages(tx).initiallyUsed(number)
-                        : (int) tx.raw().read(page).getLong(USED);
-                if (used < pageSize) return new End(number, used);
-            }
-            return new End(MAX_PAGES, 0);
-        }
-    }
-
-    private long indexOf(End end) {
-        return (long) end.page * pageSize + end.used;
-    }
-
     private int pageNumber(long index) {
         return (int) (index / pageSize);
     }
@@ -482,9 +421,6 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private long learnSize(TypedScope scope) {
-        ListPages pages = pages(scope); // Before the read, so that a later program never learns of it.
-        long size = indexOf(end(scope));
-        pages.knownSize.accumulateAndGet(size, Math::max);
-        return size;
+        return end(scope).size(scope);
     }
 }

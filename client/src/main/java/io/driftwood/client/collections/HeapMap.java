@@ -392,10 +392,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         // Another program may have built it again, which this one finds out only by meeting the old one.
         if (scan.beginsAtDroppedLeaf()) scan = scan(ready(context, parts, index), context, bounds, valuePath);
         BTree searched = scan.tree;
-        return scan.stream(item -> Damage.isSuspect(parts.tree, item), (item, isSuspect) -> {
-            if (isSuspect) Damage.ruleOutInIndex(parts.tree, searched, item);
-            return entry(item, Index.inMapAt(item.key()));
-        });
+        return scan.stream(
+                item -> Damage.isSuspect(parts.tree, item.source(), item.key(), item.value()), (item, isSuspect) -> {
+                    if (isSuspect) Damage.ruleOutInIndex(parts.tree, searched, item.source(), item.key());
+                    return entry(item, Index.inMapAt(item.key()));
+                });
     }
 
     private Merger ready(Context context, Opened<V> parts, Index<V, ?> index) {

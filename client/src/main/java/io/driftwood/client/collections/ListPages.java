@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -50,6 +51,10 @@ final class ListPages implements AutoCloseable {
     final AtomicLong knownSize;
     final AtomicInteger fullPages;
 
+    /** The most that this program knows the header's hint to have been given. */
+    final AtomicInteger hintedPages;
+
+    private final SingleFlight making;
     private final Driftwood heap;
     private final Scope kept;
     private final Part header;
@@ -66,6 +71,8 @@ final class ListPages implements AutoCloseable {
         this.initialSize = header.getLong(INITIAL_SIZE);
         this.knownSize = new AtomicLong(initialSize);
         this.fullPages = new AtomicInteger((int) header.getLong(FULL_PAGES));
+        this.hintedPages = new AtomicInteger(fullPages.get());
+        this.making = new SingleFlight(heap);
     }
 
     private static boolean hasShape(View header) {
@@ -117,6 +124,20 @@ final class ListPages implements AutoCloseable {
             @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         Part known = parent.children.get(field);
         if (known != null) return known;
+        if (!makes || caller == null) return learnChild(caller, parent, field, page, fanOut, makes);
+        // All who append come to a new page together, and each would make one.
+        CompletableFuture<Boolean> theirs = making.beginOrJoin(page, new Source(caller).deadline());
+        try {
+            if (theirs != null) heap.await(theirs);
+            Part made = parent.children.get(field);
+            return made != null ? made : learnChild(caller, parent, field, page, fanOut, true);
+        } finally {
+            if (theirs == null) making.end(page, true);
+        }
+    }
+
+    private @Nullable Part learnChild(
+            @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         try (Scope scope = Parts.scopeFor(heap, caller)) {
             Ref found = scope.getRef(parent.ref, field);
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));

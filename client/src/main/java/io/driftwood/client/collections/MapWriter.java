@@ -18,12 +18,8 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +40,6 @@ final class MapWriter<V> {
     private final Indexes<V> indexes;
     private final Class<V> type;
     private final ReadPath valuePath;
-
-    /** By leaf. There is at most one for each thread. */
-    private final Map<Long, CompletableFuture<Boolean>> splitting = new ConcurrentHashMap<>();
 
     record Condition(boolean applies, @Nullable Ref expected) {
         boolean holdsFor(Lookup found) {
@@ -87,6 +80,7 @@ final class MapWriter<V> {
         if (context instanceof TypedTransaction tx)
             return tx.raw().<@Nullable Handle<V>>exclusively(() -> change(tx, key, condition, value));
         TypedScope scope = (TypedScope) context;
+        int capacity = BTree.CAPACITY;
         for (int tries = 0; tries < MAX_BATCHES && indexes.areNone(); tries++) {
             Ref leaf = tree.await(tree.route(new Source(scope), key)).node();
             if (isCramped(leaf) && !value.isRemoval()) break;
@@ -95,20 +89,15 @@ final class MapWriter<V> {
                     && !tree.schema.isFlat(value.requireRecord())
                     && tree.await(tree.lookUp(new Source(scope), key, null)).value() != null) break;
             try {
-                return writeAtOnce(scope, leaf, key, condition, value);
+                return writeAtOnce(scope, leaf, capacity, key, condition, value);
             } catch (ConflictException staleOrFullOrUnexpected) {
                 Lookup found = tree.await(tree.lookUp(new Source(scope), key, null));
                 if (!condition.holdsFor(found)) return Handle.ofNullable(type, found.value());
                 if (found.tag() != indexes.plainTag()) break;
                 boolean hasRoom = found.entries() < BTree.CAPACITY;
                 if (hasRoom && replaces(condition, value) && found.value() != null) break;
-                if (hasRoom) continue;
-                CompletableFuture<Boolean> mine = new CompletableFuture<>();
-                CompletableFuture<Boolean> theirs =
-                        splitting.putIfAbsent(found.table().id(), mine);
-                if (theirs == null) return split(scope, found.table(), key, condition, value);
-                Duration patience = scope.raw().deadline().dividedBy(MAX_BATCHES);
-                tree.await(CompletableFuture.anyOf(theirs, tree.schema.heap().after(patience)));
+                if (!hasRoom && !tree.await(merger.splitter.makeRoom(new Source(scope), found.table(), key))) break;
+                capacity = Splitter.mostEntries(key);
             } catch (HeapFullException e) {
                 // The shard may have filled up since the cluster's map was last heard.
                 if (!isCramped(leaf)) throw e;
@@ -134,15 +123,6 @@ final class MapWriter<V> {
         return indexes.makeLighter(scope, indexes.of(scope, found.tag()), key, old, next);
     }
 
-    /** A write to a full leaf splits it. This program's other writers wait, since they could only get in the way. */
-    private @Nullable Handle<V> split(TypedScope scope, Ref leaf, byte[] key, Condition condition, Value<V> value) {
-        try {
-            return transact(scope, key, condition, value);
-        } finally {
-            Objects.requireNonNull(splitting.remove(leaf.id())).complete(true);
-        }
-    }
-
     private @Nullable Handle<V> transact(TypedScope scope, byte[] key, Condition condition, Value<V> value) {
         AtomicBoolean inserts = new AtomicBoolean();
         try {
@@ -166,14 +146,14 @@ final class MapWriter<V> {
     }
 
     private @Nullable Handle<V> writeAtOnce(
-            TypedScope scope, Ref leaf, byte[] key, Condition condition, Value<V> value) {
+            TypedScope scope, Ref leaf, int capacity, byte[] key, Condition condition, Value<V> value) {
         Batch batch = scope.raw().batch().expectLong(leaf, TableLayout.TAG, indexes.plainTag());
         Draft draft = value.record == null ? null : tree.schema.encode(value.record);
         if (condition.applies) batch.expectEntry(leaf, key, condition.expected);
         else if (draft != null && tree.schema.isFlat(value.requireRecord())) batch.expectEntryFits(leaf, key, draft);
         else if (draft != null) batch.expectEntry(leaf, key, null);
         Ref next = draft != null ? batch.allocate(draft) : Handle.refOf(value.handle);
-        Result<Batch.Swapped> swapped = batch.swapEntry(leaf, key, BTree.CAPACITY, next);
+        Result<Batch.Swapped> swapped = batch.swapEntry(leaf, key, capacity, next);
         return Parts.decide(batch::commit, () -> {
             Ref old = swapped.get().old();
             if (old != null && swapped.get().entries() == 0 && !leaf.equals(tree.root)) merger.mergeSoon(key);

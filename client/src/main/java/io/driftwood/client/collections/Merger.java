@@ -22,6 +22,7 @@ final class Merger {
     private static final int MAX_WAITING = 4096;
 
     final BTree tree;
+    final Splitter splitter;
 
     /** A key of each leaf. The first is being merged: neighbours that were merged at once would only conflict. */
     private final Queue<byte[]> waiting = new ArrayDeque<>();
@@ -34,6 +35,7 @@ final class Merger {
 
     Merger(BTree tree) {
         this.tree = tree;
+        splitter = new Splitter(this, tree);
     }
 
     void mergeSoon(byte[] key) {

@@ -16,6 +16,7 @@ import io.driftwood.client.collections.TreeNode.Entry;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +24,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +40,15 @@ final class TreeChanges implements Deferred {
     /** A shard rewrites a node for each entry that comes or goes, so more than this are sent as a new image. */
     private static final int MAX_SINGLE_WRITES = 8;
 
+    /** An attempt that has met more full leaves than this is not after the end of anything, and splits them itself. */
+    private static final int MAX_SPLITS_APART = 2;
+
     /** The most that a split leaves in a node: usually, and when keys come in order, as they probably will again. */
     private static final int FILL = CAPACITY * 3 / 4;
 
     private static final int APPEND_FILL = CAPACITY * 7 / 8;
+
+    private static final int MAX_PIECES_OF_OVERFILL = TableLayout.MAX_ENTRIES / APPEND_FILL;
 
     /** If the body has closed the map, the flush goes on with one of its own. */
     private volatile BTree tree;
@@ -51,6 +59,7 @@ final class TreeChanges implements Deferred {
     private final Source source;
     private final NavigableMap<byte[], Change> known = new ConcurrentSkipListMap<>(Keys.ORDER);
     private final Queue<byte[]> emptied = new ConcurrentLinkedQueue<>();
+    private final Set<Ref> justSplit = ConcurrentHashMap.newKeySet();
     private volatile boolean splitsOnlyToInsert;
 
     /** @param found what the tree has, which is validated */
@@ -124,11 +133,62 @@ final class TreeChanges implements Deferred {
 
     @Override
     public CompletableFuture<?> flush() {
-        List<Change> changes = known.values().stream().filter(Change::isChange).toList();
-        if (tree.root.isHeld()) return writeLevel(changes);
+        List<Change> changes = changes();
+        if (tree.root.isHeld()) {
+            List<Change> atFullLeaves = firstAtEachFullLeaf(changes);
+            if (atFullLeaves.isEmpty() || atFullLeaves.size() > MAX_SPLITS_APART) return writeLevel(changes);
+            return Parts.all(atFullLeaves.stream().map(this::makeRoom)).thenCompose(done -> writeLevel(changes()));
+        }
         BTree own = new BTree(tree.schema, keptRoot, tree.type, tree.spread);
         tree = own;
         return completedFuture(changes).thenCompose(this::writeLevel).whenComplete((done, failure) -> own.close());
+    }
+
+    private List<Change> changes() {
+        return known.values().stream().filter(Change::isChange).toList();
+    }
+
+    private static Map<Ref, List<Change>> byNode(List<Change> changes) {
+        Map<Ref, List<Change>> byNode = new LinkedHashMap<>();
+        for (Change change : changes)
+            byNode.computeIfAbsent(change.found.table(), node -> new ArrayList<>())
+                    .add(change);
+        return byNode;
+    }
+
+    private List<Change> firstAtEachFullLeaf(List<Change> changes) {
+        if (splitsOnlyToInsert) return List.of();
+        List<Change> blocked = new ArrayList<>(0);
+        for (Change change : changes)
+            if (change.value != null && change.found.entries() >= CAPACITY) blocked.add(change);
+        if (blocked.isEmpty()) return blocked;
+        return byNode(blocked).values().stream()
+                .filter(atLeaf -> atLeaf.size() <= MAX_SINGLE_WRITES)
+                .map(atLeaf -> atLeaf.get(0))
+                .toList();
+    }
+
+    /** Has a full leaf split apart from this attempt, and then finds again each key that the attempt had looked up there. */
+    private CompletableFuture<Boolean> makeRoom(Change first) {
+        Ref leaf = first.found.table();
+        List<Change> there = known.values().stream()
+                .filter(each -> each.found.table().equals(leaf))
+                .toList();
+        if (!tx.withdrawLookUps(leaf, there.size())) return completedFuture(false);
+        return merger.splitter
+                .makeRoom(source, leaf, first.key)
+                .thenCompose(isSplit -> Parts.all(there.stream().map(each -> lookUpAgain(each, isSplit))))
+                .thenApply(done -> true);
+    }
+
+    private CompletableFuture<Void> lookUpAgain(Change change, boolean isSplit) {
+        return tree.lookUp(source, change.key, null).thenAccept(found -> {
+            // The commit will validate this look-up in place of the one that the body went by.
+            if (!Objects.equals(found.value(), change.found.value()) || found.tag() != change.found.tag())
+                throw new ConflictException("an entry had changed since it was read");
+            known.put(change.key, new Change(change.key, found, change.value));
+            if (isSplit) justSplit.add(found.table());
+        });
     }
 
     @Override
@@ -138,10 +198,7 @@ final class TreeChanges implements Deferred {
 
     private CompletableFuture<Void> writeLevel(List<Change> changes) {
         if (changes.isEmpty()) return completedFuture(null);
-        Map<Ref, List<Change>> byNode = new LinkedHashMap<>();
-        for (Change change : changes)
-            byNode.computeIfAbsent(change.found.table(), node -> new ArrayList<>())
-                    .add(change);
+        Map<Ref, List<Change>> byNode = byNode(changes);
         // The root is alone at its level. Were it written as a child, it could not then be searched as the parent.
         if (byNode.size() > 1 && byNode.containsKey(tree.root))
             throw new ConflictException("the root was split since a key was looked up");
@@ -163,7 +220,10 @@ final class TreeChanges implements Deferred {
         int added = (int) changes.stream().filter(each -> each.growth() > 0).count();
         int kept = first.found.entries() - removed;
         if (kept + added == 0 && !node.equals(tree.root)) emptied.add(first.key);
-        int capacity = splitsOnlyToInsert && added == 0 ? TableLayout.MAX_ENTRIES : CAPACITY;
+        boolean hasFoundRoom = kept < CAPACITY || justSplit.contains(node);
+        int capacity = (splitsOnlyToInsert && added == 0) || removed == changes.size()
+                ? TableLayout.MAX_ENTRIES
+                : hasFoundRoom ? Splitter.mostEntries(first.key) : CAPACITY;
         boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
         if (!fits || changes.size() > MAX_SINGLE_WRITES)
             return tx.readAsync(node, ReadPath.NONE)
@@ -189,7 +249,22 @@ final class TreeChanges implements Deferred {
             if (change.value == null) merged.remove(change.key);
             else merged.put(change.key, new Entry(change.key, change.value));
         }
-        List<Entry> entries = List.copyOf(merged.values());
+        return replace(node, List.copyOf(merged.values()), isAppend, grows);
+    }
+
+    /** Splits a full leaf that a key is about to go to. The attempt must change nothing else in the tree. */
+    CompletableFuture<Void> splitFor(TreeNode leaf, byte[] key) {
+        // Keys that rise come a little out of order, from writers that overlap.
+        int passed = Arrays.equals(leaf.high(), Keys.END) ? leaf.size() / 2 : leaf.size() - 1;
+        boolean isAppend = tree.spread == Spread.IN_RUNS && Keys.isBelow(leaf.key(passed), key);
+        return link(replace(leaf, leaf.entries(), isAppend, false));
+    }
+
+    private CompletableFuture<Void> link(List<Entry> links) {
+        return Parts.all(links.stream().map(this::inParent)).thenCompose(this::writeLevel);
+    }
+
+    private List<Entry> replace(TreeNode node, List<Entry> entries, boolean isAppend, boolean grows) {
         // A node grows in place, so it leaves a shard that is full while others are not.
         boolean leaves = grows && isCramped(node.page().view().shard());
         Piece whole = new Piece(node.low(), entries, node.high(), node.tag());
@@ -222,8 +297,7 @@ final class TreeChanges implements Deferred {
             return completedFuture(null);
         }
         tx.setFields(leaf.ref(), pieces.get(0).draft(tree.type));
-        List<Entry> links = create(pieces.subList(1, pieces.size()), leaf.ref(), false);
-        return Parts.all(links.stream().map(this::inParent)).thenCompose(this::writeLevel);
+        return link(create(pieces.subList(1, pieces.size()), leaf.ref(), false));
     }
 
     /** B4. All that it had goes into new nodes. */
@@ -240,7 +314,10 @@ final class TreeChanges implements Deferred {
             byte[] middle = piece.entries.isEmpty()
                     ? piece.low
                     : piece.entries.get(piece.entries.size() / 2).key();
-            Place place = middle[0] > 0
+            // What has overfilled the last leaf has its values here, so only the new last leaf goes elsewhere.
+            boolean staysWithValues =
+                    isAppend && pieces.size() <= MAX_PIECES_OF_OVERFILL && piece != pieces.get(pieces.size() - 1);
+            Place place = middle[0] > 0 || staysWithValues
                     ? Place.near(sibling)
                     : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend || tree.isSmall());
             links.add(new Entry(Keys.raised(piece.low), tx.create(place, piece.draft(tree.type))));

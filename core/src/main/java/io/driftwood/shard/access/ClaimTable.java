@@ -6,6 +6,7 @@ import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
@@ -81,6 +82,10 @@ public final class ClaimTable {
     public void checkFreeFor(long object, ClaimedUse use) {
         Queue queue = count == 0 ? null : queues.get(object);
         if (queue != null && queue.wanted.clashesWith(use)) throw claimed;
+    }
+
+    public void checkFreeToWriteKey(long table, byte[] key, int at, int length) {
+        if (count > 0) checkFreeFor(table, ClaimedUse.writeOfKey(TableLayout.hash(key, at, length)));
     }
 
     /** A timestamp that comes after every claim on these objects. */

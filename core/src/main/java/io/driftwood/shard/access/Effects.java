@@ -31,7 +31,11 @@ public final class Effects {
         /** The target is a channel. The value is the message until it has a cell, and then the cell. */
         SEND(4),
         /** The target is a channel, and the value a cell. */
-        ACKNOWLEDGE(5);
+        ACKNOWLEDGE(5),
+        /** X12: changes or removes a table's entry, wherever that is by then. The field is where its key is in {@link #images}. */
+        SET_ENTRY(6),
+        /** The same for a key that the table lacks. */
+        INSERT_ENTRY(7);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 
@@ -57,6 +61,12 @@ public final class Effects {
     public void addImage(long target, Writer image) {
         add(Kind.REPLACE, target, image.length(), images.length());
         append(image, images);
+    }
+
+    /** The key is kept after its length. */
+    public void addEntry(Kind kind, long table, byte[] key, int at, int length, long value) {
+        add(kind, table, images.length(), value);
+        images.i32(length).raw(key, at, length);
     }
 
     public int count() {

@@ -42,6 +42,8 @@ public final class LockTable {
     private final Map<LongField, Escrow> escrows = new HashMap<>();
     private final Escrow emptyEscrow = new Escrow();
 
+    public final EntryLocks entries = new EntryLocks();
+
     private int count;
     private int effectBytes;
     private int largeBytes;
@@ -56,7 +58,7 @@ public final class LockTable {
     }
 
     /** The ranks of the transactions that share each lock of one kind. */
-    private static final class Holders<K> {
+    static final class Holders<K> {
         final Map<K, SortedLongs> ranks = new HashMap<>();
 
         void add(K key, long rank) {
@@ -67,6 +69,10 @@ public final class LockTable {
             SortedLongs holders = requireNonNull(ranks.get(key));
             holders.remove(rank);
             if (holders.isEmpty()) ranks.remove(key);
+        }
+
+        boolean has(K key) {
+            return !ranks.isEmpty() && ranks.containsKey(key);
         }
 
         void checkNone(K key, long object) {
@@ -122,6 +128,13 @@ public final class LockTable {
     /** X7. What the object holds is not decided yet. The transaction may be committed, and its program told so. */
     public void checkReadable(long ref) {
         if (count == 0) return;
+        checkReadableByKey(ref);
+        entries.checkNoWriters(ref);
+    }
+
+    /** X12: the same for one who reads only a table's tag, or checks the lock of the key that it reads. */
+    void checkReadableByKey(long ref) {
+        if (count == 0) return;
         Prepared writer = writers.get(ref);
         if (writer != null) throw locked(writer.id.rank(), ref);
     }
@@ -129,6 +142,11 @@ public final class LockTable {
     /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
     void checkUnread(long ref) {
         if (count > 0) readers.checkNone(ref, ref);
+    }
+
+    /** X12: for whoever would write a table other than by key, or move it. */
+    void checkNoKeysLocked(long ref) {
+        if (count > 0) entries.checkNoUsers(ref);
     }
 
     public boolean hasAdds() {
@@ -145,6 +163,7 @@ public final class LockTable {
         if (count > 0) {
             longReaders.checkNone(new LongField(ref, ALL_LONGS), ref);
             longReaders.checkNone(new LongField(ref, field), ref);
+            entries.checkNoUsers(ref);
         }
         if (!isWithinBounds(ref, field, value, add)) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref, field, value);
     }
@@ -173,7 +192,8 @@ public final class LockTable {
 
     /** A transaction whose decision may yet change the object, or null. It is for operators, and may look at every lock. */
     public @Nullable Prepared writerOf(long ref) {
-        if (!adders.ranks.containsKey(new LongField(ref, ALL_LONGS))) return writers.get(ref);
+        if (!adders.ranks.containsKey(new LongField(ref, ALL_LONGS)) && !entries.hasWriters(ref))
+            return writers.get(ref);
         return prepared.values().stream()
                 .filter(owner -> owner.effects.targets().anyMatch(target -> target == ref))
                 .findFirst()
@@ -203,6 +223,7 @@ public final class LockTable {
             switch (lock) {
                 case Lock.Exclusive(long object) ->
                     check(writers.put(object, owner) == null, "X5: an object has one writer");
+                case Lock.OnKey key -> entries.add(key, rank);
                 case Lock.Shared(long object, int field) -> {
                     readers.add(object, rank);
                     if (field != NO_LONG) longReaders.add(new LongField(object, field), rank);
@@ -226,6 +247,7 @@ public final class LockTable {
         for (Lock lock : owner.locks) {
             switch (lock) {
                 case Lock.Exclusive(long object) -> writers.remove(object);
+                case Lock.OnKey key -> entries.remove(key, rank);
                 case Lock.Shared(long object, int field) -> {
                     readers.remove(object, rank);
                     if (field != NO_LONG) longReaders.remove(new LongField(object, field), rank);
@@ -265,6 +287,8 @@ public final class LockTable {
         switch (lock) {
             case Lock.Shared(long object, int field) -> out.u8(0).i64(object).i32(field);
             case Lock.Exclusive(long object) -> out.u8(1).i64(object);
+            case Lock.OnKey(long object, int hash, Lock.KeyUse use) ->
+                out.u8(3).i64(object).i32(hash).code(use);
             case Lock.Add(long object, int field, BoundedAdd add) ->
                 out.u8(2)
                         .i64(object)
@@ -291,6 +315,7 @@ public final class LockTable {
             case 0 -> new Lock.Shared(in.i64(), in.i32());
             case 1 -> new Lock.Exclusive(in.i64());
             case 2 -> new Lock.Add(in.i64(), in.i32(), BoundedAdd.read(in));
+            case 3 -> new Lock.OnKey(in.i64(), in.i32(), Lock.KeyUse.CODES.read(in));
             default -> throw new MalformedException("unknown kind of lock");
         };
     }

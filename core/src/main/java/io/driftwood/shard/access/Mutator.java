@@ -98,9 +98,17 @@ public final class Mutator {
 
     /** The slot of an object that a program may read. T2: references can be guessed, so a channel's parts are refused. */
     public int readable(long ref) {
+        int slot = readableByKey(ref);
+        locks.checkReadable(ref);
+        return slot;
+    }
+
+    /** X12: the same for one who reads only a long, or a key whose lock it checks. */
+    public int readableByKey(long ref) {
         int slot = existing(ref);
         int type = heap.type(slot);
-        checkSettled(ref, type);
+        checkDelivered(type);
+        locks.checkReadableByKey(ref);
         if (isReadable(type)) return slot;
         if (type == ObjectLayout.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
         throw new RequestFailure(Refs.format(ref) + " is part of a channel or a transaction");
@@ -108,11 +116,15 @@ public final class Mutator {
 
     /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
     public void checkSettled(long ref, int type) {
+        checkDelivered(type);
+        locks.checkReadable(ref);
+    }
+
+    private void checkDelivered(int type) {
         if (type == ObjectLayout.BLANK) {
             blanksMet++;
             throw new RequestFailure(Outcome.UNDELIVERED);
         }
-        locks.checkReadable(ref);
     }
 
     /** How many requests this member has refused for a blank. It is not replicated. */
@@ -131,8 +143,9 @@ public final class Mutator {
 
     /** The slot of an object that nothing but a pending add (X10) keeps from migrating. */
     public int movable(long ref) {
-        int slot = unfrozen(ref);
+        int slot = unfrozen(ref, readable(ref));
         locks.checkUnread(ref);
+        locks.checkNoKeysLocked(ref);
         return slot;
     }
 
@@ -143,14 +156,21 @@ public final class Mutator {
         return slot;
     }
 
+    /** X12: the same for one who writes only a key, whose lock and claims it checks. */
+    public int editableByKey(long ref) {
+        int slot = unfrozen(ref, readableByKey(ref));
+        // Whoever has read the table whole has read this key too.
+        locks.checkUnread(ref);
+        return checkMutable(ref, slot);
+    }
+
     /** X10: the same for an add, which has to wait only for the readers of its own field. */
     public int addable(long ref) {
-        return checkMutable(ref, unfrozen(ref));
+        return checkMutable(ref, unfrozen(ref, readable(ref)));
     }
 
     /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
-    private int unfrozen(long ref) {
-        int slot = readable(ref);
+    private int unfrozen(long ref, int slot) {
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
         if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
         return slot;

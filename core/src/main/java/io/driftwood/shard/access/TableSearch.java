@@ -28,11 +28,14 @@ public final class TableSearch {
         this.heap = heap;
     }
 
-    /** As {@link TableLayout#search}, for the key that comes next in a request. */
-    public int find(int slot, Reader in) {
-        Shapes.checkTable(heap.refAt(slot), heap.header(slot));
+    /** As {@link TableLayout#search}, for one who reads the key that comes next in a request. */
+    public int read(int slot, Reader in, EntryLocks locks) {
+        long ref = heap.refAt(slot);
+        Shapes.checkTable(ref, heap.header(slot));
         int length = in.i32();
-        return find(slot, in.array(), in.skip(length), length);
+        int at = in.skip(length);
+        locks.checkReadable(ref, in.array(), at, length);
+        return find(slot, in.array(), at, length);
     }
 
     /** The object must be a table. */

@@ -3,6 +3,7 @@ package io.driftwood.shard.commit;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Effects;
+import io.driftwood.shard.access.EntryLocks;
 import io.driftwood.shard.access.Lock;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
@@ -22,7 +23,9 @@ import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Runs the requests that are not batches: see {@link RequestKind}. A COMMIT, a PREPARE and a DECIDE each make two passes. The first
@@ -142,20 +145,26 @@ public final class Commits {
         int patienceMs = in.u16();
         boolean ignoresClaims = in.bool();
         ReadLocks read = new ReadLocks();
+        Set<Lock.OnKey> keysRead = new LinkedHashSet<>();
         while (isGuardNext(in)) {
             Op guard = Op.read(in);
             if (!guards.holds(guard, in, id.program())) return false;
             // An object's type never changes, so it needs no lock.
             Lock lock = guard == Op.EXPECT_TYPE ? null : guards.latestLock();
-            if (lock != null) read.add(lock);
+            Lock.OnKey key =
+                    keysRead.size() < EntryLocks.MAX_KEYS_PER_REQUEST ? guards.latestKeyLock(in.array()) : null;
+            if (key != null) keysRead.add(key);
+            else if (lock != null) read.add(lock);
         }
         for (Lock lock : read.all()) checkSharable(lock, ignoresClaims);
+        for (Lock key : keysRead) checkSharable(key, ignoresClaims);
         List<Lock> wanted = new ArrayList<>();
         if (in.hasMore()) mutator.checkWritable();
         if (!edits.check(in, id.program(), ignoresClaims, wanted)) return false;
         checkPutsAndRoom(in, false);
         for (Lock lock : wanted) if (lock instanceof Lock.Exclusive) read.remove(lock.object());
         wanted.addAll(read.all());
+        wanted.addAll(keysRead);
         var prepared =
                 new LockTable.Prepared(id, homeShard, patienceMs, wanted, edits.effects.copy(), edits.growthBytes());
         locks.checkRoomFor(prepared);
@@ -178,6 +187,8 @@ public final class Commits {
         switch (lock) {
             case Lock.Shared shared -> claims.checkFreeFor(object, shared.use());
             case Lock.Add bounds -> claims.checkFreeFor(object, ClaimedUse.addTo(bounds.field()));
+            case Lock.OnKey key
+            when key.use() == Lock.KeyUse.READ -> claims.checkFreeFor(object, ClaimedUse.readOfKey(key.keyHash()));
             default -> claims.checkNoWriterWaits(object);
         }
     }

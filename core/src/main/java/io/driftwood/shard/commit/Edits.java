@@ -1,10 +1,13 @@
 package io.driftwood.shard.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Effects;
 import io.driftwood.shard.access.Effects.Kind;
+import io.driftwood.shard.access.EntryLocks;
 import io.driftwood.shard.access.Lock;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
@@ -21,6 +24,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,6 +57,7 @@ final class Edits {
     private @Nullable List<Lock> wantedLocks;
     private long growthBytes;
     private int sends;
+    private int keysLocked;
 
     // Of the object whose edits are being read.
     private long object;
@@ -62,6 +67,10 @@ final class Edits {
     private int sendsBefore;
     private int highestLongEdited;
     private boolean isExclusive;
+    private final List<KeyEdit> keyEdits = new ArrayList<>();
+
+    /** X12: an edit of a prepare, for which the lock of its key will do. */
+    private record KeyEdit(byte[] request, int keyAt, int keyLength, long value, boolean inserts) {}
 
     /** A GROW has found it large enough. Unless an add follows, whose lock keeps it so, it is locked as for any edit. */
     private boolean needsLock;
@@ -118,6 +127,8 @@ final class Edits {
         wantedLocks = null;
         growthBytes = 0;
         sends = 0;
+        keysLocked = 0;
+        keyEdits.clear();
         object = Refs.NULL;
         needsLock = false;
         isExclusive = false;
@@ -135,7 +146,10 @@ final class Edits {
             case GROW -> grow(in);
             case SET_IMAGE -> setImage(editable(in), in);
             case SET_ENTRY -> {
-                return setEntry(editable(in), in);
+                return setEntry(in);
+            }
+            case APPEND_REF -> {
+                return append(editable(in), in);
             }
             case SEND -> send(in);
             case ACKNOWLEDGE -> acknowledge(in, program);
@@ -163,6 +177,12 @@ final class Edits {
         if (object == Refs.NULL) return;
         if (needsLock) takeExclusively();
         needsLock = false;
+        if (!keyEdits.isEmpty()) {
+            // An add to the tag is no edit of a key.
+            if (highestLongEdited >= 0) takeExclusively();
+            if (!isExclusive) keepByKey(requireNonNull(wantedLocks));
+            keyEdits.clear();
+        }
         if (!staged.isEmpty()) {
             // X10. An image that waited for its decision would undo the adds that were decided meanwhile.
             if (wantedLocks != null) locks.checkNoAdds(object, LockTable.ALL_LONGS);
@@ -173,6 +193,23 @@ final class Edits {
         if (wantedLocks != null && isExclusive) {
             wantedLocks.subList(firstLock, wantedLocks.size()).clear();
             wantedLocks.add(new Lock.Exclusive(object));
+        }
+    }
+
+    /** X12. Other keys may come and go before the decision, so neither an image nor an entry's number would still be right. */
+    private void keepByKey(List<Lock> wanted) {
+        if (!staged.isEmpty()) {
+            // The spare room in the table's cell may be used up by then.
+            int size = staged.image().length();
+            growthBytes += Math.max(heap.growth(slot, size), size - heap.imageBytes(slot));
+            staged.clear();
+        }
+        effects.truncate(firstEffect);
+        for (KeyEdit edit : keyEdits) {
+            Kind kind = edit.inserts ? Kind.INSERT_ENTRY : Kind.SET_ENTRY;
+            effects.addEntry(kind, object, edit.request, edit.keyAt, edit.keyLength, edit.value);
+            int hash = TableLayout.hash(edit.request, edit.keyAt, edit.keyLength);
+            wanted.add(new Lock.OnKey(object, hash, edit.inserts ? Lock.KeyUse.INSERT : Lock.KeyUse.WRITE));
         }
     }
 
@@ -266,17 +303,47 @@ final class Edits {
         staged.endRewrite();
     }
 
-    private boolean setEntry(long header, Reader in) {
+    /** X13. At the home this is the commit point, and a participant locks the object, so appends land in their serial order. */
+    private boolean append(long header, Reader in) {
+        int counter = Shapes.longField(object, header, in);
+        locks.checkNoAdds(object, counter);
+        long ref = mutator.storable(in.i64());
+        if (counter <= highestLongEdited && staged.isEmpty()) {
+            mutator.charge(heap.imageBytes(slot));
+            stage();
+        }
+        highestLongEdited = Math.max(highestLongEdited, counter);
+        long used = staged.isEmpty() ? heap.getLong(slot, counter) : staged.getLong(counter);
+        if (used < 0 || used >= ObjectLayout.refs(header)) return false;
+        change(Kind.SET_REF, (int) used, ref);
+        change(Kind.SET_LONG, counter, used + 1);
+        return true;
+    }
+
+    private boolean setEntry(Reader in) {
+        readTarget(in);
+        if (!isExclusive) slot = mutator.editableByKey(object);
+        long header = header();
         Shapes.checkTable(object, header);
         int length = in.i32();
         int at = in.skip(length);
+        int tableBytes =
+                staged.isEmpty() ? heap.imageBytes(slot) : staged.image().length();
+        if (EntryLocks.suffice(tableBytes, length) && keysLocked < EntryLocks.MAX_KEYS_PER_REQUEST)
+            locks.entries.checkWritable(object, in.array(), at, length);
+        else takeExclusively();
+        if (!ignoresClaims) claims.checkFreeToWriteKey(object, in.array(), at, length);
         int entry = staged.isEmpty()
                 ? tables.find(slot, in.array(), at, length)
                 : TableLayout.search(stage(), in.array(), at, length);
         if (entry == TableLayout.NOT_COVERED) return false;
-        int capacity = in.u8();
+        int capacity = locks.entries.capacity(object, in.u8());
         long value = mutator.storable(in.i64());
         if (value != Refs.NULL && ObjectLayout.refs(header) >= capacity) return false;
+        if (wantedLocks != null && !isExclusive) {
+            keyEdits.add(new KeyEdit(in.array(), at, length, value, value != Refs.NULL && entry < 0));
+            keysLocked++;
+        }
         if (value != Refs.NULL && entry >= 0) {
             change(Kind.SET_REF, entry, value);
         } else if (value != Refs.NULL) {

@@ -5,19 +5,32 @@ import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.Effects;
 import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSearch;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
+import io.driftwood.wire.Writer;
 import java.util.function.LongConsumer;
 
 /** The second pass over a commit's {@link Effects}, at the home at once and at a participant on the decision. Nothing here can fail. */
 final class EffectWriter {
+    private static final int MAX_IDLE_BYTES = 16 << 10;
+
     private final Heap heap;
     private final EdgeWriter edges;
     private final ChannelQueues channels;
+    private final TableSearch tables;
+
+    // A table whose entry comes or goes, before and after.
+    private final Writer before = new Writer(0);
+    private final Writer after = new Writer(0);
 
     EffectWriter(ShardParts parts) {
         this.heap = parts.heap();
         this.edges = parts.collector().edges();
         this.channels = parts.channels();
+        this.tables = new TableSearch(heap);
     }
 
     /** Gives each message its cell. Nobody can reach either until the send takes effect. */
@@ -42,9 +55,29 @@ final class EffectWriter {
                 case SET_LONG -> heap.setLong(slot, field, value);
                 case ADD -> heap.setLong(slot, field, heap.getLong(slot, field) + value);
                 case REPLACE -> edges.replace(slot, effects.images(), (int) value, field);
+                case SET_ENTRY, INSERT_ENTRY ->
+                    setEntry(slot, effects.images(), field, value, kind == Effects.Kind.INSERT_ENTRY);
                 case SEND -> channels.commitSend(target, value);
                 case ACKNOWLEDGE -> channels.decideAcknowledgement(value, true);
             }
+        }
+    }
+
+    /** X12. Only if a program has made a table with keys out of order can a search disagree with the prepare's. It then adds no more than it was promised. */
+    private void setEntry(int slot, byte[] keys, int lengthAt, long value, boolean mayInsert) {
+        int at = lengthAt + Integer.BYTES;
+        int length = Bytes.i32(keys, lengthAt);
+        int entry = tables.find(slot, keys, at, length);
+        Invariants.check(entry != TableLayout.NOT_COVERED, "X12: a table keeps its fences while a key is locked");
+        if (entry >= 0 && value != Refs.NULL) {
+            if (heap.getRef(slot, entry) != value) edges.setRef(slot, entry, value);
+        } else if (entry >= 0 || (mayInsert && tables.entries(slot) < TableLayout.MAX_ENTRIES)) {
+            heap.copyImage(slot, before);
+            if (entry >= 0) TableLayout.writeWithout(before.array(), entry, after);
+            else TableLayout.writeWith(before.array(), ~entry, keys, at, length, value, after);
+            edges.replace(slot, after.array(), 0, after.length());
+            before.reset(MAX_IDLE_BYTES);
+            after.reset(MAX_IDLE_BYTES);
         }
     }
 
@@ -60,7 +93,7 @@ final class EffectWriter {
             long value = effects.value(i);
             switch (effects.kind(i)) {
                 case SET_LONG, ADD -> {}
-                case SET_REF -> {
+                case SET_REF, SET_ENTRY, INSERT_ENTRY -> {
                     if (value != Refs.NULL) each.accept(value);
                 }
                 case REPLACE -> edges.forEachNewRef(effects.target(i), effects.images(), (int) value, each);

@@ -35,6 +35,12 @@ public final class Guards {
     private int longField;
     private @Nullable BoundedAdd bounds;
 
+    /** Null unless that was only a key of a table, or its tag. */
+    private Lock.@Nullable KeyUse keyUse;
+
+    private int keyAt;
+    private int keyLength;
+
     /** @param references reads a reference. In a batch that may be a name */
     public Guards(ShardParts parts, ToLongFunction<Reader> references) {
         this.heap = parts.heap();
@@ -65,6 +71,7 @@ public final class Guards {
     public boolean holds(Op op, Reader in, int program) {
         longField = LockTable.NO_LONG;
         bounds = null;
+        keyUse = null;
         if (op == Op.EXPECT_ROOT) {
             String name = NamedRoots.readName(in);
             object = NamedRoots.key(name);
@@ -77,8 +84,11 @@ public final class Guards {
             return true;
         }
         object = references.applyAsLong(in);
-        int slot = mutator.readable(object);
+        int slot = op == Op.EXPECT_ENTRY || op == Op.EXPECT_LONG
+                ? mutator.readableByKey(object)
+                : mutator.readable(object);
         long header = heap.header(slot);
+        if (op == Op.EXPECT_LONG && TableLayout.isTable(header)) keyUse = Lock.KeyUse.READ_TAG;
         return switch (op) {
             case EXPECT_REF -> heap.getRef(slot, Shapes.refField(object, header, in)) == references.applyAsLong(in);
             case EXPECT_LONG -> heap.getLong(slot, readsLong(Shapes.longField(object, header, in))) == in.i64();
@@ -96,6 +106,13 @@ public final class Guards {
     Lock latestLock() {
         if (bounds != null) return new Lock.Add(object, longField, bounds);
         return object == Refs.NULL ? null : new Lock.Shared(object, longField);
+    }
+
+    /** X12: a narrower lock that does as well, or null if there is none. */
+    Lock.@Nullable OnKey latestKeyLock(byte[] request) {
+        if (keyUse == null) return null;
+        return new Lock.OnKey(
+                object, keyUse == Lock.KeyUse.READ ? TableLayout.hash(request, keyAt, keyLength) : 0, keyUse);
     }
 
     private int readsLong(int field) {
@@ -133,7 +150,10 @@ public final class Guards {
     }
 
     private boolean hasEntry(int slot, Reader in) {
-        int entry = tables.find(slot, in);
+        keyUse = Lock.KeyUse.READ;
+        keyAt = in.position() + Integer.BYTES;
+        int entry = tables.read(slot, in, locks.entries);
+        keyLength = in.position() - keyAt;
         return entry != TableLayout.NOT_COVERED && tables.value(slot, entry) == references.applyAsLong(in);
     }
 }

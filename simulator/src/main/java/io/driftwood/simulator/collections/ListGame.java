@@ -98,6 +98,14 @@ final class ListGame<V extends Record> implements Game {
             spot(size).relink(cells, form, value);
             cells.set(sizeCell, size + 1);
         });
+        if (turn.random.chance(50)) {
+            turn.run(
+                    object == null
+                            ? () -> list().append(turn.context, value)
+                            : () -> list().append(turn.context, object));
+            turn.call.settle();
+            return;
+        }
         long index =
                 turn.ask(() -> object == null ? list().add(turn.context, value) : list().add(turn.context, object));
         sawSize(turn, index);

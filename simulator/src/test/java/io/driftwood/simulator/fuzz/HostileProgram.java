@@ -172,7 +172,7 @@ final class HostileProgram implements Actor {
             case READ, VISIT, LOCATE -> "r";
             case FOLLOW -> "rp";
             case GET_REF, GET_LONG, GET_BYTES -> "ri";
-            case EXPECT_REF, SET_REF, SWAP_REF -> "rir";
+            case EXPECT_REF, SET_REF, SWAP_REF, APPEND_REF -> "rir";
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> "rin";
             case EXPECT_WITHIN -> "rinn";
             case EXPECT_TYPE -> "rh";

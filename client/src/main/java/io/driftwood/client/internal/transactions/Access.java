@@ -202,6 +202,11 @@ public sealed interface Access {
     /** Only this entry of a table, and its tag, were read. */
     record ExpectEntry(long object, long tag, byte[] key, long value) implements Access {
         @Override
+        public ClaimedUse use() {
+            return ClaimedUse.readOfKey(TableLayout.hash(key, 0, key.length));
+        }
+
+        @Override
         public long fields() {
             return refBit(Arrays.hashCode(key));
         }
@@ -307,6 +312,11 @@ public sealed interface Access {
 
     record PutEntry(long object, byte[] key, int capacity, long stored) implements Access {
         @Override
+        public ClaimedUse use() {
+            return ClaimedUse.writeOfKey(TableLayout.hash(key, 0, key.length));
+        }
+
+        @Override
         public long fields() {
             return refBit(Arrays.hashCode(key));
         }
@@ -314,6 +324,20 @@ public sealed interface Access {
         @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.setEntry(aimed(request), object, key, capacity, resolve(stored, blanks));
+            noteStored(request, stored);
+        }
+    }
+
+    /** X13: stores a reference after those that a long counts, and counts it. */
+    record Append(long object, int counter, long stored) implements Access {
+        @Override
+        public long fields() {
+            return 0;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.appendRef(aimed(request), object, counter, resolve(stored, blanks));
             noteStored(request, stored);
         }
     }

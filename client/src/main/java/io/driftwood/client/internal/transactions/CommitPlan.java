@@ -143,6 +143,8 @@ final class CommitPlan {
 
         // A change of a root cannot be prepared, and a prepared send holds up the channel's other senders.
         home = either(roots, firstShard(writes, Access.Send.class::isInstance));
+        // X13. So does a prepared append, to the others at that page.
+        home = either(home, firstShard(writes, Access.Append.class::isInstance));
         Access hot = contention.hottest(writes);
         if (hot != null) home = either(home, shardOf(hot));
         if (firstWritten == ShardSelector.NONE) home = either(home, firstShard(writes, Access::isOnChannel));

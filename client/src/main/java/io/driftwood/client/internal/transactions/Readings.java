@@ -56,6 +56,15 @@ public abstract class Readings<V> {
         reply = cameIn;
     }
 
+    /** Takes back all the guards on a table, if they are just so many, and all on entries. */
+    public boolean withdrawEntries(long table, int count) {
+        List<Access> all =
+                guards.stream().filter(guard -> guard.object() == table).toList();
+        if (all.size() != count || !all.stream().allMatch(Access.ExpectEntry.class::isInstance)) return false;
+        guards.removeIf(guard -> guard.object() == table);
+        return true;
+    }
+
     /** The attempt has learnt something at an instant of its own, such as a shard's objection. */
     public void noteLaterInstant() {
         spansInstants |= reply != null;
