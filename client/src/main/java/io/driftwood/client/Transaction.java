@@ -151,6 +151,12 @@ public final class Transaction {
         return new View(owner, read.id(), read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
     }
 
+    /** The commit validates a view that was read in a scope as if this attempt had read it, which saves reading it again. */
+    public synchronized void assume(View view) {
+        idOf(keep(view.ref()));
+        if (!view.isImmutable()) readings.addUnproven(List.of(view.expectation()));
+    }
+
     /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
     public <T extends @Nullable Object> T exclusively(Supplier<T> call) {
         return callLock().run(call, timeLeftNs());

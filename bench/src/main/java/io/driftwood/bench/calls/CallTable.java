@@ -15,9 +15,11 @@ import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Range;
+import io.driftwood.client.collections.Slice;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.Parallel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -262,12 +264,25 @@ final class CallTable {
         add("list update", u -> u.data.list.get().update(u.scope, u.key, u::check));
         add("list size", u -> expect(u.data.size, u.data.list.get().size(u.scope)));
         add("list add at the end", u -> u.data.log.get().add(u.scope, u.value()));
+        add(
+                "list tx append at the end",
+                u -> u.scope.update(tx -> u.data.log.get().append(tx, u.value())));
         add("list tx add at the end", u -> u.scope.update(tx -> u.data.log.get().add(tx, u.value())));
     }
 
     private void passes() {
         addPass("map forEach", u -> visit(u, u.map()::forEach), _ -> {});
         addPass("map forEach, distant values", u -> visit(u, u.data.distant.get()::forEach), _ -> {});
+        addPass(
+                "map forEach, in 8 slices",
+                u -> {
+                    List<Slice> slices = u.map().slices(8);
+                    visit(
+                            u,
+                            action -> Parallel.forEach(
+                                    8, 8, number -> u.map().forEach(slices.get((int) number), action)));
+                },
+                _ -> {});
         addPass("map size", u -> expect(u.data.size, u.map().size(u.scope)), _ -> {});
         addPass("sorted forEach", u -> visit(u, u.data.sorted.get()::forEach), _ -> {});
         addPass("list forEach", u -> visit(u, u.data.list.get()::forEach), _ -> {});

@@ -34,7 +34,7 @@ final class Damage {
         return scope.transactAsync(tx -> tree.read(new Source(tx), above, null).thenCompose(parent -> {
                     BranchCache.Route route = parent.route(parent.childFor(above));
                     return tx.raw().readAsync(route.node(), ReadPath.NONE).thenApply(view -> {
-                        TreeNode node = TreeNode.of(new Source.Page(view, null));
+                        TreeNode node = TreeNode.of(new Source.Page(view));
                         if (node.covers(key) && node.isWithin(route)) return true;
                         throw found("this part of the map");
                     });

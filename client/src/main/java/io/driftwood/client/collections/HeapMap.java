@@ -341,9 +341,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Source source = new Source(context);
         Supplier<Source> sources =
                 context instanceof TypedScope ? () -> scopeForPage(source.deadline(), Name.NONE) : () -> source;
-        Scan.Bounds all = Scan.Bounds.ALL;
         Merger merger = opened.get(context).merger;
-        try (Scan scan = new Scan(merger.tree, sources, all, null, ownChanges(merger, context, all))) {
+        try (SideBySide scan = Parts.exclusively(
+                context,
+                () -> new SideBySide(
+                        merger.tree,
+                        bounds -> new Scan(merger.tree, sources, bounds, null, ownChanges(merger, context, bounds))))) {
             return opened.name.read(context, () -> scan.stream(item -> item).count());
         }
     }
@@ -353,7 +356,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      * one that comes or goes meanwhile at most once. Each handle is held until the scope closes: see {@link #forEach}.
      */
     public final Stream<HeapEntry<K, V>> stream(Context context) {
-        return stream(context, Scan.Bounds.ALL);
+        return scanAll(context, valuePath).stream(item -> entry(item, 0));
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
@@ -362,21 +365,49 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** As {@link #stream}, without reading the values. */
     public final Stream<K> keys(Context context) {
-        return scan(opened.get(context).merger, context, Scan.Bounds.ALL, null).stream(
-                item -> codec.read(item.key(), keyAt));
+        return scanAll(context, null).stream(item -> codec.read(item.key(), keyAt));
     }
 
     /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
-        try (TypedScope scope = schema.scope();
-                Scan scan = new Scan(
-                        opened.get(scope).tree,
-                        () -> scopeForPage(scope.raw().deadline(), opened.name),
-                        Scan.Bounds.ALL,
-                        valuePath,
-                        NO_CHANGES)) {
-            scan.stream(item -> entry(item, 0)).forEach(action);
+        try (TypedScope scope = schema.scope()) {
+            BTree tree = opened.get(scope).tree;
+            try (SideBySide scan =
+                    new SideBySide(tree, bounds -> visit(tree, scope.raw().deadline(), bounds))) {
+                scan.stream(item -> entry(item, 0)).forEach(action);
+            }
         }
+    }
+
+    /**
+     * Cuts the map into up to 1,024 slices of about one size, for threads or programs to go through side by side. Every possible key is in
+     * exactly one. A sorted map's depend on the keys that it has now, so cut it once, and hand the slices out.
+     */
+    public final List<Slice> slices(int count) {
+        try (TypedScope scope = schema.scope()) {
+            return opened.name.read(scope, () -> Slice.cut(opened.get(scope).tree, count));
+        }
+    }
+
+    /** As {@link #stream(Context)}, for one slice. Its keys always come in the same order, so it can be {@link #after resumed}. */
+    public final Stream<HeapEntry<K, V>> stream(Context context, Slice slice) {
+        return stream(context, slice.boundsIn(opened.get(context).tree));
+    }
+
+    /** The same, for a slice of any size. */
+    public final void forEach(Slice slice, Consumer<HeapEntry<K, V>> action) {
+        try (TypedScope scope = schema.scope()) {
+            BTree tree = opened.get(scope).tree;
+            try (Scan scan = visit(tree, scope.raw().deadline(), slice.boundsIn(tree))) {
+                scan.stream(item -> entry(item, 0)).forEach(action);
+            }
+        }
+    }
+
+    /** What is left of a slice once it has given this key, which need not be in the map any more. */
+    public final Slice after(Slice slice, K key) {
+        BTree tree = opened.get(null).tree;
+        return slice.after(tree, encode(tree, key));
     }
 
     /** The entries whose values have this key in an index. */
@@ -421,6 +452,16 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     public final void close() {
         opened.close();
         for (Watch<?> watch : new ArrayList<>(watches)) watch.close();
+    }
+
+    private SideBySide scanAll(Context context, @Nullable ReadPath valuePath) {
+        Merger of = opened.get(context).merger;
+        return Parts.exclusively(
+                context, () -> new SideBySide(of.tree, bounds -> scan(of, context, bounds, valuePath)));
+    }
+
+    private Scan visit(BTree tree, Duration deadline, Scan.Bounds bounds) {
+        return new Scan(tree, () -> scopeForPage(deadline, opened.name), bounds, valuePath, NO_CHANGES);
     }
 
     private Scan scan(Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {

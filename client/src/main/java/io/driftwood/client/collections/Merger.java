@@ -88,7 +88,7 @@ final class Merger {
         if (at < 0) throw new ConflictException("a node has left its parent");
         int beside = at == 0 ? 1 : at - 1;
         return tx.readAsync(parent.value(beside), ReadPath.NONE).thenApply(view -> {
-            TreeNode sibling = TreeNode.of(new Source.Page(view, null));
+            TreeNode sibling = TreeNode.of(new Source.Page(view));
             // B10. If it is only that they changed between the reads, validation fails.
             if (!node.hasBoundsOf(parent.route(at)) || !sibling.hasBoundsOf(parent.route(beside))) return Step.STAYS;
             // Leaves that differ in their tags are in different indexes.

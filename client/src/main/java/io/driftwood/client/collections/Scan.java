@@ -6,6 +6,8 @@ import io.driftwood.client.View;
 import io.driftwood.client.collections.BranchCache.Route;
 import io.driftwood.client.collections.TreeChanges.Change;
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scan implements AutoCloseable {
     /** It reads one more leaf ahead for each that it has passed, so a short scan wastes little. */
-    private static final int MAX_READ_AHEAD = 16;
+    private static final int MAX_READ_AHEAD = 32;
+
+    /** A transaction has to validate all that it has read. */
+    private static final int MAX_READ_AHEAD_IN_TRANSACTION = 16;
 
     final BTree tree;
     private final Supplier<Source> sources;
@@ -36,6 +41,7 @@ final class Scan implements AutoCloseable {
     private final Deque<Pending> reading = new ArrayDeque<>();
     private @Nullable Source current;
     private int passed;
+    private int mostAhead = MAX_READ_AHEAD;
 
     /** The first key that it has not passed, and the first for which it has not asked. */
     private byte[] next;
@@ -55,8 +61,7 @@ final class Scan implements AutoCloseable {
     record Item(Source source, byte[] key, @Nullable View value) {}
 
     /** @param value gives null if the key has gone since its leaf was read */
-    private record Asked(
-            Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
+    record Asked(Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
 
     private record Questioned(Asked asked, CompletableFuture<Boolean> answer) {}
 
@@ -83,7 +88,17 @@ final class Scan implements AutoCloseable {
 
     /** @param decode may read too */
     <R> Stream<R> stream(Function<Item, R> decode) {
-        return Batches.stream(this::nextLeaf, asked -> {
+        return stream(() -> nextLeaf(), decode);
+    }
+
+    /** It is one of so many, which have twice one's reading ahead between them. */
+    Scan beside(int scans) {
+        mostAhead = 2 * MAX_READ_AHEAD / scans;
+        return this;
+    }
+
+    <R> Stream<R> stream(Supplier<@Nullable List<Asked>> leaves, Function<Item, R> decode) {
+        return Batches.stream(leaves, asked -> {
             Item item = await(asked);
             return item == null ? null : decode.apply(item);
         });
@@ -117,22 +132,36 @@ final class Scan implements AutoCloseable {
         return value == null ? null : new Item(asked.source, asked.key, value);
     }
 
-    private @Nullable List<Asked> nextLeaf() {
+    @Nullable
+    List<Asked> nextLeaf() {
+        byte[] start = next;
+        TreeNode leaf = nextNode();
+        return leaf == null ? null : items(Objects.requireNonNull(current), leaf, start);
+    }
+
+    /** The next leaf itself, which may have keys that were passed already. */
+    @Nullable
+    TreeNode nextNode() {
         if (current != null) current.release();
         while (bounds.contains(next)) {
-            while (reading.isEmpty() || (reading.size() < Math.min(passed, MAX_READ_AHEAD) && bounds.contains(unasked)))
-                ask();
+            readAhead();
             Pending pending = reading.remove();
             current = pending.source;
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
                 if (isDropped(leaf)) throw new DeclarationException("the index has been dropped");
                 passed++;
-                return items(pending.source, leaf);
+                next = beyond(leaf.low(), leaf.high());
+                return leaf;
             }
             close();
         }
         return null;
+    }
+
+    void readAhead() {
+        if (!bounds.contains(next)) return;
+        while (reading.isEmpty() || (reading.size() < Math.min(passed, mostAhead) && bounds.contains(unasked))) ask();
     }
 
     /** Reads the first leaf now, which the stream then starts with. */
@@ -156,9 +185,9 @@ final class Scan implements AutoCloseable {
             Route route = tree.await(tree.route(source, key));
             byte[] low = Keys.lowered(route.low());
             byte[] high = Keys.lowered(route.high());
-            boolean isWhollyWanted = !Keys.isBelow(low, bounds.from) && !Keys.isBelow(bounds.to, high);
-            reading.add(
-                    new Pending(source, source.confirmed(tree.read(source, key, isWhollyWanted ? valuePath : null))));
+            if (source.context() instanceof TypedTransaction)
+                mostAhead = Math.min(mostAhead, MAX_READ_AHEAD_IN_TRANSACTION);
+            reading.add(new Pending(source, source.confirmed(read(source, key, low, high))));
             unasked = beyond(low, high);
         } catch (RuntimeException e) {
             source.release();
@@ -166,13 +195,32 @@ final class Scan implements AutoCloseable {
         }
     }
 
+    private CompletableFuture<TreeNode> read(Source source, byte[] key, byte[] low, byte[] high) {
+        ReadPath path = valuePath;
+        if (path == null || readsAllValues(source, low, high)) return tree.read(source, key, path);
+        return tree.read(source, key, null)
+                .thenCompose(leaf -> source.withValues(leaf.page(), entry -> bounds.contains(leaf.key(entry)), path)
+                        .thenApply(TreeNode::of));
+    }
+
+    /**
+     * A map's values lie beside their leaf, so all of them cost one request, and some cost one each. But a transaction would have to
+     * validate those that it does not want, and after a loss one of them may be gone.
+     */
+    private boolean readsAllValues(Source source, byte[] low, byte[] high) {
+        boolean wantsFirst = !Keys.isBelow(low, bounds.from);
+        boolean wantsLast = !Keys.isBelow(bounds.to, high);
+        boolean mayReadMore = tree.type == Parts.MAP_NODE
+                && source.context() instanceof TypedScope
+                && !tree.schema.heap().hasHadLoss();
+        return mayReadMore ? wantsFirst || wantsLast : wantsFirst && wantsLast;
+    }
+
     private byte[] beyond(byte[] low, byte[] high) {
         return bounds.isDescending ? Keys.before(low) : high;
     }
 
-    private List<Asked> items(Source source, TreeNode leaf) {
-        byte[] start = next;
-        next = beyond(leaf.low(), leaf.high());
+    private List<Asked> items(Source source, TreeNode leaf, byte[] start) {
         List<Asked> items = new ArrayList<>(leaf.size());
         for (int i = 0; i < leaf.size(); i++) {
             byte[] key = leaf.key(i);

@@ -1,20 +1,26 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
-import io.driftwood.client.Followed;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +55,19 @@ record Source(
                 context instanceof TypedTransaction tx ? tx.raw().readerAsOfNow() : null);
     }
 
-    /** An object whose references are all values, and perhaps those too. */
-    record Page(View view, @Nullable Followed<@Nullable View> values) {
+    /**
+     * An object whose references are all values, and perhaps some of those too.
+     *
+     * @param isSettled whether it and all of those are known to have been so at one instant
+     */
+    record Page(View view, List<@Nullable View> values, boolean isSettled) {
+        Page(View view) {
+            this(view, Collections.emptyList(), false);
+        }
+
         @Nullable
         View came(int field) {
-            return values == null || field >= values.size() ? null : values.get(field);
+            return field >= values.size() ? null : values.get(field);
         }
     }
 
@@ -75,12 +89,56 @@ record Source(
 
     /** Unless the path is null, the values come with it, if they fit in one reply. */
     CompletableFuture<Page> readPage(Ref page, @Nullable ReadPath valuePath) {
-        if (valuePath == null) return read(page, ReadPath.NONE).thenApply(view -> new Page(view, null));
+        if (valuePath == null) return read(page, ReadPath.NONE).thenApply(view -> new Page(view));
         return read(page, ReadPath.each(valuePath))
-                .thenApply(view -> new Page(view, view.followEach()))
+                .thenApply(view -> new Page(view, view.followEach(), false))
+                .thenCompose(this::settle)
                 .exceptionallyCompose(failure -> Parts.cause(failure) instanceof BadArgumentException
                         ? readPage(page, null)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** For a page that was read alone: reads the values of some of its fields, all at once. */
+    CompletableFuture<Page> withValues(Page page, IntPredicate isWanted, ReadPath valuePath) {
+        if (!(context instanceof TypedScope scope)) return CompletableFuture.completedFuture(page);
+        List<@Nullable View> values = Arrays.asList(new @Nullable View[page.view.refCount()]);
+        int[] fields = IntStream.range(0, values.size()).filter(isWanted).toArray();
+        return orElse(
+                page,
+                Parts.all(Arrays.stream(fields).mapToObj(field -> value(page, field, valuePath)))
+                        .thenCompose(read -> {
+                            for (int i = 0; i < fields.length; i++) values.set(fields[i], read.get(i));
+                            return validate(
+                                    scope,
+                                    new Page(page.view, values, true),
+                                    read.stream()
+                                            .filter(view -> !view.isImmutable())
+                                            .toList());
+                        }));
+    }
+
+    /** Values on other shards came later than their page (X8). One transaction shows that none has changed, in place of one for each. */
+    private CompletableFuture<Page> settle(Page page) {
+        if (!(context instanceof TypedScope scope)) return CompletableFuture.completedFuture(page);
+        List<View> later = new ArrayList<>(0);
+        for (View value : page.values) if (value != null && value.mayHaveChangedSinceFound()) later.add(value);
+        return orElse(page, validate(scope, new Page(page.view, page.values, true), later));
+    }
+
+    private static CompletableFuture<Page> validate(TypedScope scope, Page page, List<View> values) {
+        if (values.isEmpty()) return CompletableFuture.completedFuture(page);
+        return scope.transactOnceAsync(tx -> {
+            tx.raw().assume(page.view);
+            values.forEach(tx.raw()::assume);
+            return CompletableFuture.completedFuture(page);
+        });
+    }
+
+    /** If one of them is busy or lost, or they are too large together, each is left to {@link #currentValue}. */
+    private static CompletableFuture<Page> orElse(Page unsettled, CompletableFuture<Page> settled) {
+        return settled.exceptionallyCompose(failure -> Parts.cause(failure) instanceof RefusedException
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(unsettled));
     }
 
     /** What a field that is not null points to. It is read now unless it came with its page. */
@@ -102,7 +160,8 @@ record Source(
             ReadPath valuePath,
             Function<TypedTransaction, CompletableFuture<@Nullable View>> afresh) {
         View came = page.came(field);
-        if (came != null && !came.mayHaveChangedSinceFound()) return CompletableFuture.completedFuture(came);
+        if (came != null && (page.isSettled || !came.mayHaveChangedSinceFound()))
+            return CompletableFuture.completedFuture(came);
         return confirmed(value(page, field, valuePath)
                 .<@Nullable View>thenCompose(view -> context instanceof TypedScope scope && !view.isImmutable()
                         ? scope.transactAsync(afresh)

@@ -227,7 +227,7 @@ final class TreeChanges implements Deferred {
         boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
         if (!fits || changes.size() > MAX_SINGLE_WRITES)
             return tx.readAsync(node, ReadPath.NONE)
-                    .thenCompose(view -> tree.checked(source, first.key, TreeNode.of(new Source.Page(view, null))))
+                    .thenCompose(view -> tree.checked(source, first.key, TreeNode.of(new Source.Page(view))))
                     .thenApply(read -> rewrite(read, changes, added > 0));
         changes.stream()
                 .sorted(Comparator.comparingInt(Change::growth))

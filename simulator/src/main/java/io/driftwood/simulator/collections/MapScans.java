@@ -4,6 +4,7 @@ import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
+import io.driftwood.client.collections.Slice;
 import io.driftwood.client.typed.DeclarationException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,8 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
     /** Every entry. */
     List<HeapEntry<Long, V>> all() {
         List<HeapEntry<Long, V>> met = new ArrayList<>();
+        if (turn.random.chance(30))
+            return checked(record(bySlices(), 0, open.plan().keys(), _ -> true));
         if (!turn.isTransaction() && turn.random.chance(50)) {
             // Its handles last only for the visit, and so a permit cannot be looked at afterwards.
             open.map().forEach(met::add);
@@ -26,6 +29,21 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
         open.map().stream(turn.context).forEach(met::add);
         if (open.plan().isSorted()) requireOrder(met, false);
         return checked(record(met, 0, open.plan().keys(), _ -> true));
+    }
+
+    /** It stops every so often, and goes on from the text of what is left. */
+    private List<HeapEntry<Long, V>> bySlices() {
+        List<HeapEntry<Long, V>> met = new ArrayList<>();
+        int most = turn.random.oneOf(25, 60, 999);
+        for (Slice slice : open.map().slices(turn.random.oneOf(1, 2, 3))) {
+            for (Slice left = slice; ; ) {
+                var some = open.map().stream(turn.context, left).limit(most).toList();
+                met.addAll(some);
+                if (some.size() < most) break;
+                left = Slice.parse(open.map().after(left, some.getLast().key()).toString());
+            }
+        }
+        return met;
     }
 
     /** From the first key, up to but not including the second, in a sorted map. It may go either way, and stop early. */
