@@ -72,7 +72,7 @@ final class Damage {
         return tree.await(tree.lookUp(new Source(context), key, null)).value();
     }
 
-    private static DamagedException found(String part) {
+    static DamagedException found(String part) {
         return new DamagedException(part + " was damaged when writes were lost before a salvage, and stays so."
                 + " Copy what can be read into a new map, or restore a backup");
     }

@@ -1,7 +1,13 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Field;
 import io.driftwood.wire.Writer;
+import java.io.Serializable;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableSet;
@@ -18,24 +24,35 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * The heap knows it by its name. Its function must depend on nothing but the value, and be the same in every program: to
- * change it, use another name.
+ * change it, use another name. If the function is a record's accessor, as the first is, the heap remembers which. Then even programs
+ * that have never heard of the index keep it up to date, so it can be added while they run.
  */
 public final class Index<V, I> {
     final String name;
     final KeyCodec<I> codec;
     final boolean isBuiltAtOpen;
+
+    /** What the heap calls the record's component that is the key. Null if the key is worked out in any other way. */
+    final @Nullable String component;
+
     private final Function<V, ? extends Collection<? extends @Nullable I>> keys;
+
+    /** It is serializable only because that shows whether it is a record's accessor. */
+    @FunctionalInterface
+    public interface Key<V, I extends @Nullable Object> extends Function<V, I>, Serializable {}
 
     private Index(
             String name,
             KeyCodec<I> codec,
             Function<V, ? extends Collection<? extends @Nullable I>> keys,
+            @Nullable String component,
             boolean isBuiltAtOpen) {
         if (!name.matches("[\\w.$/-]{1,100}"))
             throw new DeclarationException("the name '" + name + "' must be 1 to 100 letters, digits and _.$/-");
         this.name = name;
         this.codec = codec;
         this.keys = keys;
+        this.component = component;
         this.isBuiltAtOpen = isBuiltAtOpen;
     }
 
@@ -44,18 +61,51 @@ public final class Index<V, I> {
         return ofEach(name, keyType, value -> Collections.singleton(key.apply(value)));
     }
 
+    /** The same, for a lambda or a method reference. */
+    public static <V, I> Index<V, I> of(String name, Class<I> keyType, Key<V, ? extends @Nullable I> key) {
+        RecordComponent component = Field.componentOf(key);
+        return new Index<>(
+                name,
+                KeyCodec.forIndex(keyType),
+                value -> Collections.singleton(key.apply(value)),
+                component == null ? null : Declaration.nameOf(component),
+                true);
+    }
+
+    /** For a program that has not declared it. Null if its own values have no such component, or that can't be a key. */
+    static <V> @Nullable Index<V, ?> ofComponent(String name, Class<V> type, String component) {
+        if (!type.isRecord()) return null;
+        for (RecordComponent each : type.getRecordComponents()) {
+            if (!Declaration.nameOf(each).equals(component)) continue;
+            try {
+                return ofAccessor(
+                        name, MethodType.methodType(each.getType()).wrap().returnType(), each.getAccessor());
+            } catch (DeclarationException hasChangedItsType) {
+                return null;
+            }
+        }
+        return null;
+    }
+
+    private static <V, I> Index<V, I> ofAccessor(String name, Class<I> keyType, Method accessor) {
+        accessor.setAccessible(true);
+        Function<V, @Nullable I> key =
+                value -> keyType.cast(KeyCodec.reflect(accessor.getDeclaringClass(), () -> accessor.invoke(value)));
+        return of(name, keyType, key);
+    }
+
     /** A value is found by each of its keys. */
     public static <V, I> Index<V, I> ofEach(
             String name, Class<I> keyType, Function<V, ? extends Collection<? extends @Nullable I>> keys) {
-        return new Index<>(name, KeyCodec.forIndex(keyType), keys, true);
+        return new Index<>(name, KeyCodec.forIndex(keyType), keys, null, true);
     }
 
     /**
-     * The same index, for a program that is to keep it up to date once another has built it. Only programs that declare an
-     * index can write to its map, so give them all this before any is given the index itself.
+     * The same index, for a program that is to keep it up to date once another has built it. Unless an index's function is a record's accessor, only programs that declare it
+     * can write to its map, so give them all this before any is given the index itself.
      */
     public Index<V, I> withoutBuilding() {
-        return new Index<>(name, codec, keys, false);
+        return new Index<>(name, codec, keys, component, false);
     }
 
     /** Each is the value's key in the index, then its key in the map, and the length of that. */

@@ -18,10 +18,10 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.TableLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +30,9 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>B5. A leaf's tag has a bit for each index that its entries are in. A writer keeps exactly those, and validates
  *       the tag. So it reads no header, and one that does not know of an index cannot miss it.
- *   <li>B6. An index is built a leaf at a time, each in a transaction that sets the bit. Once all have it, it is ready.
+ *   <li>B6. An index is ready once an {@link IndexBuild} has run to its end.
  *   <li>B7. An index is dropped a leaf at a time too, and kept up until the last. A reader that meets such a leaf fails.
  *       The first leaf goes first, and so says that a drop has begun.
  *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
@@ -51,6 +52,15 @@ import org.jspecify.annotations.Nullable;
 final class Indexes<V> implements AutoCloseable {
     /** B7: the tag of an index's leaf. */
     static final long DROPPED = 1;
+
+    /** B6: another. */
+    static final long BUILDING = 2;
+
+    /** In a declaration, in place of a component: only programs know how to find the keys. */
+    private static final String FUNCTION = "?";
+
+    /** The name, the component and the keys' type. Earlier releases left out the second. */
+    private static final Pattern DECLARATION = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
 
     /** The header's long: a bit for each index that is ready. */
     private static final int READY = 0;
@@ -62,18 +72,26 @@ final class Indexes<V> implements AutoCloseable {
     private final Scope kept;
     private final Ref header;
     private final BTree map;
-    private final Merger mapMerger;
     private final Class<V> type;
     private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
 
     /** By number. */
-    private final List<Stored> stored = new CopyOnWriteArrayList<>();
+    private final List<Stored<V>> stored = new CopyOnWriteArrayList<>();
 
     private volatile long readyBits;
     private volatile long droppedBits;
 
-    /** @param merger null if it had been dropped when this program first heard of it */
-    private record Stored(long bit, String name, @Nullable Merger merger) {}
+    /**
+     * @param merger null if it had been dropped when this program first heard of it
+     * @param index null if this program can't work out its keys
+     * @param isOfEarlierRelease whether it was begun without the tag {@link #BUILDING}, so that no build can finish it
+     */
+    private record Stored<V>(
+            long bit,
+            String name,
+            @Nullable Merger merger,
+            @Nullable Index<V, ?> index,
+            boolean isOfEarlierRelease) {}
 
     /** An index that a write has to keep. */
     record Kept<V>(Index<V, ?> index, Merger merger) {}
@@ -83,7 +101,6 @@ final class Indexes<V> implements AutoCloseable {
         this.kept = kept;
         this.header = header;
         this.map = map.tree;
-        this.mapMerger = map;
         this.type = type;
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
@@ -102,9 +119,9 @@ final class Indexes<V> implements AutoCloseable {
     void buildMissing(TypedScope scope) {
         List<Index<V, ?>> wanted =
                 declared.values().stream().filter(index -> index.isBuiltAtOpen).toList();
-        List<Stored> halfDropped = wanted.stream()
+        List<Stored<V>> halfDropped = wanted.stream()
                 .flatMap(index -> Stream.ofNullable(named(index.name)))
-                .filter(found -> isBeingDropped(scope, found))
+                .filter(found -> (found.isOfEarlierRelease && !isReady(found)) || isBeingDropped(scope, found))
                 .toList();
         if (halfDropped.isEmpty() && wanted.stream().allMatch(index -> isReady(named(index.name)))) return;
         // Before any step, since only then can it say that nothing has happened.
@@ -120,7 +137,7 @@ final class Indexes<V> implements AutoCloseable {
         });
     }
 
-    private boolean isBeingDropped(TypedScope scope, Stored index) {
+    private boolean isBeingDropped(TypedScope scope, Stored<V> index) {
         return index.merger != null
                 && map.await(index.merger.tree.read(new Source(scope), Keys.FIRST, null))
                                 .tag()
@@ -142,32 +159,46 @@ final class Indexes<V> implements AutoCloseable {
             Ref root = header.getRef(number + 1);
             if (root == null) droppedBits |= 1L << number;
             if (number < stored.size()) continue;
-            String declaration = header.getString(number + 1);
-            String name = declaration.substring(0, declaration.indexOf(' '));
-            Index<V, ?> index = declared.get(name);
-            if (root != null && index != null && !index.codec.matches(declaration.substring((name + " by ").length())))
-                throw new DeclarationException("the heap has the index '" + declaration + "', not '"
-                        + declarationOf(index) + "'" + index.codec.advice());
-            BTree tree = root == null ? null : new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS);
-            stored.add(new Stored(1L << number, name, tree == null ? null : new Merger(tree)));
+            stored.add(learn(number, root, header));
         }
         readyBits |= header.getLong(READY);
+    }
+
+    private Stored<V> learn(int number, @Nullable Ref root, View header) {
+        Matcher declaration = DECLARATION.matcher(header.getString(number + 1));
+        Parts.expect(header, declaration.matches(), "a map");
+        String name = declaration.group(1);
+        String component = declaration.group(2);
+        String keys = declaration.group(3);
+        if (root == null) return new Stored<>(1L << number, name, null, null, false);
+        Index<V, ?> index = declared.get(name);
+        if (index != null && !index.codec.matches(keys))
+            throw new DeclarationException("the heap has the index '" + name + " by " + keys + "', not '"
+                    + declarationOf(index) + "'" + index.codec.advice());
+        if (index == null && component != null) index = Index.ofComponent(name, type, component);
+        Merger merger = new Merger(new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS));
+        return new Stored<>(
+                1L << number,
+                name,
+                merger,
+                index != null && index.codec.matches(keys) ? index : null,
+                component == null);
     }
 
     private static String declarationOf(Index<?, ?> index) {
         return index.name + " by " + index.codec.declaration();
     }
 
-    private @Nullable Stored named(String name) {
-        for (Stored each : stored) if (each.name.equals(name) && !isDropped(each)) return each;
+    private @Nullable Stored<V> named(String name) {
+        for (Stored<V> each : stored) if (each.name.equals(name) && !isDropped(each)) return each;
         return null;
     }
 
-    private boolean isDropped(Stored index) {
+    private boolean isDropped(Stored<V> index) {
         return (droppedBits & index.bit) != 0;
     }
 
-    private boolean isReady(@Nullable Stored index) {
+    private boolean isReady(@Nullable Stored<V> index) {
         return index != null && (readyBits & index.bit) != 0;
     }
 
@@ -185,10 +216,10 @@ final class Indexes<V> implements AutoCloseable {
         Index<V, ?> opened = declared.get(index.name);
         if (opened == null || !declarationOf(opened).equals(declarationOf(index)))
             throw new DeclarationException("the map was not opened with the index " + declarationOf(index));
-        Stored known = named(index.name);
+        Stored<V> known = named(index.name);
         if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf)
             reload(caller);
-        Stored found = named(index.name);
+        Stored<V> found = named(index.name);
         if (found == null || found.merger == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
         return found.merger;
@@ -199,10 +230,10 @@ final class Indexes<V> implements AutoCloseable {
         List<Kept<V>> all = new ArrayList<>();
         for (long bits = tag & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
-            if (number >= stored.size() || !declared.containsKey(stored.get(number).name)) reload(caller);
-            Stored each = stored.get(number);
+            if (number >= stored.size() || stored.get(number).index == null) reload(caller);
+            Stored<V> each = stored.get(number);
             if (each.merger == null || isDropped(each)) continue;
-            Index<V, ?> index = declared.get(each.name);
+            Index<V, ?> index = each.index;
             if (index == null)
                 throw new DeclarationException("the map has an index called " + each.name
                         + ". To write to it, open it with that index, or drop the index");
@@ -216,7 +247,7 @@ final class Indexes<V> implements AutoCloseable {
 
     /** A key that is to change in an index, once it has been looked up. */
     private record Edit(
-            Index<?, ?> index,
+            Kept<?> of,
             TreeChanges changes,
             byte[] key,
             CompletableFuture<Lookup> found,
@@ -225,21 +256,23 @@ final class Indexes<V> implements AutoCloseable {
 
     /** It changes nothing if it throws. */
     void update(TypedTransaction tx, List<Kept<V>> indexes, byte[] key, Version<V> old, Version<V> next) {
-        checkSize(next.value, key, 0);
+        checkSize(List.of(), countable(), next.value, key, 0);
         List<Edit> edits = new ArrayList<>();
         for (Kept<V> each : indexes) plan(tx, each, key, old, next, edits);
         apply(tx, edits);
     }
 
     /**
-     * B8. It counts every index that is declared, and returns how many keys there are. The keys in any others can't be
+     * B8. It counts some keys that are known already, and those in these indexes. The keys in any others can't be
      * counted, so a build beside them has only a share of the limits. All such shares come to less than the limits over
      * again, and a removal may be twice the limits, as a replacement is.
      */
-    private int checkSize(@Nullable V value, byte[] inMap, int undeclared) {
-        List<byte[]> keys = new ArrayList<>();
-        for (Index<V, ?> index : declared.values()) keys.addAll(index.treeKeys(value, inMap));
-        long bytes = keys.stream().mapToLong(key -> key.length).sum();
+    private void checkSize(
+            Collection<byte[]> known, List<Index<V, ?>> indexes, @Nullable V value, byte[] inMap, int undeclared) {
+        List<byte[]> keys = new ArrayList<>(known);
+        for (Index<V, ?> index : indexes) keys.addAll(index.treeKeys(value, inMap));
+        long bytes = 0;
+        for (byte[] key : keys) bytes += key.length;
         if (keys.size() > Limit.INDEX_KEYS.max())
             throw new BadArgumentException(Limit.INDEX_KEYS.exceededBy(keys.size()));
         if (bytes > Limit.INDEX_KEY_BYTES.max())
@@ -248,14 +281,20 @@ final class Indexes<V> implements AutoCloseable {
         if (keys.size() > Limit.INDEX_KEYS.max() / shares || bytes > Limit.INDEX_KEY_BYTES.max() / shares)
             throw new BadArgumentException("a value has too many index keys for a build beside " + undeclared
                     + " indexes that the map was not opened with. Open it with those too, or drop them first");
-        return keys.size();
+    }
+
+    private List<Index<V, ?>> countable() {
+        List<Index<V, ?>> all = new ArrayList<>(declared.values());
+        for (Stored<V> each : stored)
+            if (each.index != null && !isDropped(each) && !declared.containsKey(each.name)) all.add(each.index);
+        return all;
     }
 
     /** How many of the indexes that a leaf with this tag is in have not been declared. */
     private int countUndeclared(Context caller, long tag) {
         if (Long.SIZE - Long.numberOfLeadingZeros(tag) > stored.size()) reload(caller);
         return (int) stored.stream()
-                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && !declared.containsKey(each.name))
+                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && each.index == null)
                 .count();
     }
 
@@ -284,84 +323,62 @@ final class Indexes<V> implements AutoCloseable {
         for (byte[] key : both) {
             Ref expected = before.contains(key) ? old.ref : null;
             Ref value = after.contains(key) ? next.ref : null;
-            edits.add(new Edit(each.index, changes, key, changes.lookUp(key, null), expected, value));
+            edits.add(new Edit(each, changes, key, changes.lookUp(key, null), expected, value));
         }
     }
 
     private void apply(TypedTransaction tx, List<Edit> edits) {
         if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload(tx);
         for (Edit edit : edits) {
-            if (Objects.equals(edit.found.join().value(), edit.expected)) continue;
-            String what = "the index " + edit.index + " does not have the keys that its function gives. ";
+            if (edit.found.join().tag() == BUILDING
+                    || Objects.equals(edit.found.join().value(), edit.expected)) continue;
+            String what = "the index " + edit.of.index + " does not have the keys that its function gives. ";
             if (schema.heap().hasHadLoss())
                 throw new DamagedException(what + "A salvage may have lost writes to it or its map: drop the index, and"
                         + " open the map again to build it anew. If the function has been changed, use another name");
             throw new DeclarationException(what + "If that has been changed, drop the index, and use another name");
         }
-        for (Edit edit : edits) edit.changes.put(edit.key, edit.value);
+        for (Edit edit : edits) {
+            // B6. A build may have read the old value, and have yet to put its key in.
+            boolean needsTombstone = edit.value == null && edit.found.join().tag() == BUILDING;
+            edit.changes.put(
+                    edit.key, needsTombstone ? tx.raw().keep(IndexBuild.tombstone(edit.of.merger.tree)) : edit.value);
+        }
     }
 
     private boolean build(Index<V, ?> index) {
         inTransaction(tx -> register(tx, index));
         reload();
-        Stored target = named(index.name);
+        Stored<V> target = named(index.name);
         if (target == null || target.merger == null) return false;
-        Kept<V> building = new Kept<>(index, target.merger);
-        forEachLeaf((scope, key) -> buildFrom(scope, building, target.bit, key));
+        ReadPath valuePath = Fetch.<V>alone().path(type);
+        new IndexBuild(
+                        map,
+                        valuePath,
+                        target.merger,
+                        target.bit,
+                        (source, leaf) -> entriesOf(index, source, leaf, valuePath))
+                .run();
         inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
         reload();
         return true;
     }
 
-    /** Builds a leaf, or if that is too much, makes it less. */
-    private byte[] buildFrom(TypedScope scope, Kept<V> index, long bit, byte[] key) {
-        try {
-            return scope.transact(tx -> buildLeaf(tx, index, bit, key));
-        } catch (BadArgumentException refusal) {
-            if (!SmallerLeaves.wouldHelp(refusal)) throw refusal;
-            HeapEntry<byte[], V> only = scope.<@Nullable HeapEntry<byte[], V>>transact(tx -> {
-                TreeNode leaf = map.await(map.read(new Source(tx), key, null));
-                if (leaf.size() > 1) SmallerLeaves.halve(tx, mapMerger, leaf);
-                return leaf.size() == 1 ? entries(tx, leaf).get(0) : null;
-            });
-            if (only != null && !makeLighter(scope, List.of(index), only.key(), null, only.value())) throw refusal;
-            return key;
+    /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */
+    private List<TreeNode.Entry> entriesOf(Index<V, ?> index, Source source, TreeNode leaf, ReadPath valuePath) {
+        int undeclared = countUndeclared(source.context(), leaf.tag());
+        List<Index<V, ?>> others = countable();
+        others.remove(index);
+        List<TreeNode.Entry> entries = new ArrayList<>(leaf.size());
+        for (int i = 0; i < leaf.size(); i++) {
+            View came = leaf.page().came(i);
+            View view = came != null ? came : map.await(source.value(leaf.page(), i, valuePath));
+            HeapEntry<byte[], V> entry = source.entry(leaf.key(i), view, type);
+            NavigableSet<byte[]> keys = index.treeKeys(entry.value(), entry.key());
+            checkSize(keys, others, entry.value(), entry.key(), undeclared);
+            for (byte[] key : keys)
+                entries.add(new TreeNode.Entry(key, entry.handle().ref()));
         }
-    }
-
-    private byte[] buildLeaf(TypedTransaction tx, Kept<V> index, long bit, byte[] key) {
-        TreeNode leaf = map.await(map.read(new Source(tx), key, Fetch.<V>alone().path(type)));
-        if ((leaf.tag() & bit) != 0) return leaf.high();
-        List<HeapEntry<byte[], V>> entries = entries(tx, leaf);
-        int undeclared = countUndeclared(tx, leaf.tag());
-        int keys = 0;
-        for (HeapEntry<byte[], V> entry : entries) keys += checkSize(entry.value(), entry.key(), undeclared);
-        // So many look-ups might never be done by the deadline.
-        if (keys > Limit.INDEX_KEYS.max()) {
-            SmallerLeaves.halve(tx, mapMerger, leaf);
-            return key;
-        }
-        List<Edit> edits = new ArrayList<>();
-        for (HeapEntry<byte[], V> entry : entries)
-            plan(
-                    tx,
-                    index,
-                    entry.key(),
-                    new Version<>(null, null),
-                    new Version<>(entry.handle().ref(), entry.value()),
-                    edits);
-        // B5. Another program may have built this leaf since it was read, and then validation fails.
-        apply(tx, edits);
-        tx.raw().setLong(leaf.ref(), TableLayout.TAG, leaf.tag() | bit);
-        return leaf.high();
-    }
-
-    private List<HeapEntry<byte[], V>> entries(TypedTransaction tx, TreeNode leaf) {
-        Source source = new Source(tx);
-        ReadPath valuePath = Fetch.<V>alone().path(type);
-        List<HeapEntry<byte[], V>> entries = new ArrayList<>();
-        for (int i = 0; i < leaf.size(); i++)
-            entries.add(source.entry(leaf.key(i), map.await(source.value(leaf.page(), i, valuePath)), type));
         return entries;
     }
 
@@ -372,17 +389,23 @@ final class Indexes<V> implements AutoCloseable {
         int field = now.refCount();
         if (field > Limit.MAP_INDEXES.max()) throw new BadArgumentException(Limit.MAP_INDEXES.reached());
         tx.grow(header, field + 1, 1, field + 1);
-        tx.setRef(header, field, tx.create(Place.anywhere(), BTree.empty(Parts.INDEX_NODE)));
-        tx.setBytes(header, field, declarationOf(index).getBytes(StandardCharsets.UTF_8));
+        tx.setRef(
+                header,
+                field,
+                tx.create(
+                        Place.anywhere(), TreeNode.draft(Parts.INDEX_NODE, BUILDING, Keys.FIRST, List.of(), Keys.END)));
+        String declaration = index.name + " from " + Objects.requireNonNullElse(index.component, FUNCTION) + " by "
+                + index.codec.declaration();
+        tx.setBytes(header, field, declaration.getBytes(StandardCharsets.UTF_8));
     }
 
     boolean drop(String name) {
         reload();
-        Stored target = named(name);
+        Stored<V> target = named(name);
         return target != null && Parts.inSteps("the drop of index " + name, () -> drop(target));
     }
 
-    private boolean drop(Stored target) {
+    private boolean drop(Stored<V> target) {
         if (target.merger == null) return false;
         // Emptied, since a program that has the index open would otherwise keep these values alive.
         try {
@@ -395,23 +418,13 @@ final class Indexes<V> implements AutoCloseable {
         return true;
     }
 
-    private void empty(BTree tree) {
-        forEachLeaf((scope, key) -> scope.transact(tx -> {
-            TreeNode leaf = tree.await(tree.read(new Source(tx), key, null));
-            tx.raw()
-                    .setFields(
-                            leaf.ref(), TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high()));
-            return leaf.high();
-        }));
-    }
-
-    /** Each step gives the key to go on from. A split passes a leaf's tag on, so no key escapes. */
-    private void forEachLeaf(BiFunction<TypedScope, byte[], byte[]> step) {
-        for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
-            try (TypedScope scope = schema.scope()) {
-                next = step.apply(scope, next);
-            }
-        }
+    private static void empty(BTree tree) {
+        Leaves.changeEach(
+                tree,
+                (tx, leaf) -> tx.raw()
+                        .setFields(
+                                leaf.ref(),
+                                TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high())));
     }
 
     private void inTransaction(Consumer<Transaction> body) {
@@ -422,6 +435,6 @@ final class Indexes<V> implements AutoCloseable {
 
     @Override
     public void close() {
-        for (Stored each : stored) if (each.merger != null) each.merger.tree.close();
+        for (Stored<V> each : stored) if (each.merger != null) each.merger.tree.close();
     }
 }

@@ -343,11 +343,11 @@ record KeyCodec<K>(
         return meaning.toString();
     }
 
-    private interface Reflection<T> {
+    interface Reflection<T> {
         T run() throws ReflectiveOperationException;
     }
 
-    private static <T> T reflect(Class<?> type, Reflection<T> call) {
+    static <T> T reflect(Class<?> type, Reflection<T> call) {
         try {
             return call.run();
         } catch (ReflectiveOperationException | InaccessibleObjectException e) {

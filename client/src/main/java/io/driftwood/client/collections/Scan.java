@@ -150,6 +150,9 @@ final class Scan implements AutoCloseable {
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
                 if (isDropped(leaf)) throw new DeclarationException("the index has been dropped");
+                // Only an index that is ready is scanned, so a loss has taken this leaf back to when it lacked entries.
+                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.BUILDING)
+                    throw Damage.found("this index of the map");
                 passed++;
                 next = beyond(leaf.low(), leaf.high());
                 return leaf;

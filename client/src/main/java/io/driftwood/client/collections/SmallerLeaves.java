@@ -27,12 +27,6 @@ final class SmallerLeaves {
                 .anyMatch(limit -> String.valueOf(refusal.getMessage()).contains(limit.toString()));
     }
 
-    /** It must have two entries or more. */
-    static void halve(TypedTransaction tx, Merger of, TreeNode leaf) {
-        int middle = leaf.size() / 2;
-        of.tree.await(TreeChanges.of(of, tx).cut(leaf, List.of(Keys.between(leaf.key(middle - 1), leaf.key(middle)))));
-    }
-
     /**
      * Gives each key a leaf of its own, whether or not it is there, unless the one that it has is small enough. Returns whether it
      * split any.

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,12 @@ final class TreeChanges implements Deferred {
     /** The key must have been looked up. Null removes it. */
     void put(byte[] key, @Nullable Ref value) {
         known.put(key, new Change(key, Objects.requireNonNull(known.get(key)).found, value));
+    }
+
+    /** For keys that a leaf covers and lacks. The attempt must have read that whole, which stands for looking them up. */
+    void insertAll(TreeNode leaf, Stream<Entry> entries) {
+        Lookup absent = new Lookup(leaf.ref(), leaf.tag(), leaf.size(), null, null);
+        entries.forEach(entry -> known.put(entry.key(), new Change(entry.key(), absent, entry.value())));
     }
 
     /** A copy, or a body that moved each entry ahead of its own stream would meet it again (the Halloween problem). */
@@ -226,7 +233,7 @@ final class TreeChanges implements Deferred {
                 : hasFoundRoom ? Splitter.mostEntries(first.key) : CAPACITY;
         boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
         if (!fits || changes.size() > MAX_SINGLE_WRITES)
-            return tx.readAsync(node, ReadPath.NONE)
+            return tx.recall(node)
                     .thenCompose(view -> tree.checked(source, first.key, TreeNode.of(new Source.Page(view))))
                     .thenApply(read -> rewrite(read, changes, added > 0));
         changes.stream()

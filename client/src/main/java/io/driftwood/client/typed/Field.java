@@ -4,6 +4,7 @@ import io.driftwood.client.BadArgumentException;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,26 +35,36 @@ public final class Field<T, V> {
     }
 
     public static <T extends Record, V> Field<T, V> of(Accessor<T, V> accessor) {
+        RecordComponent component = componentOf(accessor);
+        if (component != null) {
+            RecordLayout layout = RecordLayout.of(component.getDeclaringRecord());
+            int position = layout.slots.stream()
+                    .map(each -> each.member().name())
+                    .toList()
+                    .indexOf(component.getName());
+            if (position >= 0) return new Field<>(layout, position, accessor);
+        }
+        throw new DeclarationException("a field is named by a reference to its accessor, such as Order::shipment");
+    }
+
+    /** For collections: the component whose accessor a method reference names. Null for any other function. */
+    public static @Nullable RecordComponent componentOf(Serializable function) {
+        if (!function.getClass().isSynthetic()) return null;
         try {
-            Method describe = accessor.getClass().getDeclaredMethod("writeReplace");
+            Method describe = function.getClass().getDeclaredMethod("writeReplace");
             describe.setAccessible(true);
-            SerializedLambda lambda = (SerializedLambda) describe.invoke(accessor);
+            SerializedLambda lambda = (SerializedLambda) describe.invoke(function);
             Class<?> owner = Class.forName(
                     lambda.getImplClass().replace('/', '.'),
                     false,
-                    accessor.getClass().getClassLoader());
-            if (owner.isRecord() && lambda.getImplMethodSignature().startsWith("()")) {
-                RecordLayout layout = RecordLayout.of(owner);
-                int position = layout.slots.stream()
-                        .map(each -> each.member().name())
-                        .toList()
-                        .indexOf(lambda.getImplMethodName());
-                if (position >= 0) return new Field<>(layout, position, accessor);
-            }
+                    function.getClass().getClassLoader());
+            if (!owner.isRecord() || !lambda.getImplMethodSignature().startsWith("()")) return null;
+            for (RecordComponent component : owner.getRecordComponents())
+                if (component.getName().equals(lambda.getImplMethodName())) return component;
+            return null;
         } catch (ReflectiveOperationException e) {
             throw new DeclarationException("cannot tell which field is meant: " + e);
         }
-        throw new DeclarationException("a field is named by a reference to its accessor, such as Order::shipment");
     }
 
     @Override
