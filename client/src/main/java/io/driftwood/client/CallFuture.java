@@ -49,7 +49,8 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         if (isSettled) return;
         waiting = new CallFuture<>();
         // Another thread may have cancelled, even at this very moment, and then nobody would have the second future.
-        if (!settle(null, new OutcomeUnknownException(why, waiting))) waiting = this;
+        if (!settle(null, new OutcomeUnknownException("the call may yet take effect, but " + why, waiting)))
+            waiting = this;
     }
 
     private boolean settle(@Nullable T value, @Nullable DriftwoodException failure) {

@@ -320,7 +320,10 @@ final class TransactionRunner<T extends @Nullable Object> {
                 seeksRoom = maySeekRoom(failure);
                 settle(outcome, value, failure != null ? failure : thrown);
             } else if (changes.onlyReads()) {
-                settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));
+                settle(
+                        outcome,
+                        null,
+                        new RefusedException("the transaction's deadline passed before its reads had been validated"));
             } else {
                 CompletableFuture<T> late = new CompletableFuture<>();
                 var unused = unknown.outcome()

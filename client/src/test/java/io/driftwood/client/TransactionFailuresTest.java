@@ -20,6 +20,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,20 @@ class TransactionFailuresTest {
         Sent write = stage.one(MessageType.WRITE);
         assertEquals(shard, write.group());
         stage.reply(write, outcome);
+    }
+
+    @Test
+    void aBodyThatHasSpentItsDeadlineIsToldSo() {
+        CompletableFuture<Void> thinking = new CompletableFuture<>();
+        var attempt = stage.heap
+                .scope(Duration.ofSeconds(1))
+                .async()
+                .transact(tx -> thinking.thenCompose(done -> tx.readAsync(a, ReadPath.NONE)));
+        stage.pass(995);
+        thinking.complete(null);
+        stage.pass(100);
+        String why = String.valueOf(failure(RefusedException.class, attempt).getMessage());
+        assertTrue(why.contains("used up its own deadline"), why);
     }
 
     /** Promise 5. */

@@ -503,7 +503,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
                     wanted = true;
                 } else if (frame.writes) {
                     request.overdue = true;
-                    request.onOverdue("shard " + shard + " has not answered a write in time; it may yet take effect");
+                    request.onOverdue(whyLate(request));
                 } else {
                     refused.add(request);
                 }
@@ -513,11 +513,14 @@ public final class ShardSession implements LeaderLocator.Pinger {
             remove(frame);
             for (SessionListener listener : listeners) listener.resolved(frame);
         }
-        CallFailure failure = CallFailure.refused(sessions.whyUnanswered(shard, locator.isSilent()));
-        for (Request request : refused) sessions.handler().fail(request, failure);
+        for (Request request : refused) sessions.handler().fail(request, CallFailure.refused(whyLate(request)));
         // A long queue is gone through less often.
         long soonestNs = nowNs + 1000L * queues.size();
         if (nextDeadlineNs - soonestNs < 0) nextDeadlineNs = soonestNs;
+    }
+
+    private String whyLate(Request request) {
+        return sessions.whyUnanswered(shard, locator.isSilent(), request.deadlineNs - request.startNs);
     }
 
     /** Also notes the earliest deadline that has not passed. */

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One session for each shard in use. A turn or a tick visits only those with something to do. */
 public final class ShardSessions {
+    /** A shard that has had less time than this is not to blame for a missed deadline. */
+    private static final long MIN_SLOW_NS = 250 * MS;
+
     private static final long TICK_NS = 10 * MS;
     private static final long LONG_TURN_NS = 30 * MS;
 
@@ -117,10 +120,14 @@ public final class ShardSessions {
         replacedNode = address;
     }
 
-    String whyUnanswered(int shard, boolean isSilent) {
+    /** @param hadNs what was left of its call's or transaction's time when the request was made */
+    String whyUnanswered(int shard, boolean isSilent, long hadNs) {
         String awaited = rollCall.awaitedFor(shard);
         if (!awaited.isEmpty())
             return "shard " + shard + " has restarted, and the program must first hear from " + awaited;
+        if (!isSilent && hadNs < MIN_SLOW_NS)
+            return "the call or its transaction has used up its own deadline: it had " + Math.max(0, hadNs) / MS
+                    + " ms left when it asked shard " + shard + shortages.whyStalled(shard);
         String why = "shard " + shard + (isSilent ? " is out of reach" : " is too slow");
         if (!isSilent || replacedNode == null) return why + shortages.whyStalled(shard);
         return why + ", and the node at " + replacedNode

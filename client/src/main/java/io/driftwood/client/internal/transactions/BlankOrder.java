@@ -15,7 +15,8 @@ import java.util.TreeMap;
 
 /** X1: gets a blank for each of a transaction's new objects, from the pools if it can, and otherwise by leases of its own. */
 abstract class BlankOrder {
-    static final CallFailure TOO_LATE = CallFailure.refused("a shard gave no blanks in time");
+    static final CallFailure TOO_LATE =
+            CallFailure.refused("the transaction has used up its own deadline, and was not committed");
     private static final int MAX_LEASED = Limit.RESERVED_OBJECTS.max();
 
     private final BlankPools pools;
@@ -111,7 +112,7 @@ abstract class BlankOrder {
 
         @Override
         protected void onOverdue(String why) {
-            failed(TOO_LATE);
+            failed(CallFailure.refused("the transaction got no room for its new objects in time: " + why));
         }
     }
 }

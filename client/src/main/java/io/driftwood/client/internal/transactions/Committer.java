@@ -482,7 +482,7 @@ public final class Committer {
             /** Before the deciding write, a late answer can only be a vote. */
             @Override
             protected void onOverdue(String why) {
-                failed(CallFailure.refused("a shard has not answered the transaction's first round in time"));
+                failed(CallFailure.refused("the transaction's first round was not answered in time: " + why));
             }
         }
 
