@@ -31,6 +31,7 @@ final class MapGame<V extends Record> implements Game {
         SIZE(1),
         SEARCH(5),
         BUILD_OR_DROP(2),
+        PUT_UNAWARE(3),
         DELETE(1);
 
         private final int weight;
@@ -97,11 +98,15 @@ final class MapGame<V extends Record> implements Game {
     @Override
     public void play(Turn turn) {
         Play play = Play.values()[turn.random.weighted(weights)];
-        boolean needsScope = play == Play.MIGRATE || play == Play.BUILD_OR_DROP;
+        boolean needsScope = play == Play.MIGRATE || play == Play.BUILD_OR_DROP || play == Play.PUT_UNAWARE;
         if ((needsScope && turn.isTransaction()) || !applies(play, turn.random)) play = Play.PUT;
         if (play == Play.BUILD_OR_DROP && turn.random.chance(60)) {
             OpenMap.open(turn, plan, form, 2).map().close();
             turn.books.world.count("collections: indexes built, or found built");
+            return;
+        }
+        if (play == Play.PUT_UNAWARE) {
+            putUnaware(turn, opened.getLast());
             return;
         }
         OpenMap<V> open = use(turn);
@@ -138,14 +143,25 @@ final class MapGame<V extends Record> implements Game {
                 String index = plan.startsBare() && turn.random.chance(50) ? "port" : "day";
                 if (turn.ask(() -> open.map().dropIndex(index))) turn.books.world.count("collections: indexes dropped");
             }
+            case PUT_UNAWARE -> throw new AssertionError("it uses no name, and so has been played above");
             case DELETE -> delete(turn, open);
+        }
+    }
+
+    /** As a program that has never heard of the first index. */
+    private void putUnaware(Turn turn, OpenMap<V> known) {
+        OpenMap<V> open = known.byRef(turn.schema, known.byDay().withoutBuilding());
+        try {
+            new MapCalls<>(turn, open).put(key(turn.random));
+        } finally {
+            open.map().close();
         }
     }
 
     /** Deleting is made rarer still, so that a map has the time to grow. */
     private boolean applies(Play play, SeededRandom random) {
         return switch (play) {
-            case SEARCH, BUILD_OR_DROP -> plan.days() > 0;
+            case SEARCH, BUILD_OR_DROP, PUT_UNAWARE -> plan.days() > 0;
             case DELETE -> plan.isByName() && random.chance(50);
             default -> true;
         };

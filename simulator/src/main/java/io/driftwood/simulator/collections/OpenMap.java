@@ -22,8 +22,7 @@ record OpenMap<V extends Record>(
 
     /** Opens it by name, and so makes it if there is none. It keeps both indexes up, and builds so many of them. */
     static <V extends Record> OpenMap<V> open(Turn turn, MapPlan plan, Form<V> form, int builds) {
-        Index<V, Long> byPort =
-                Index.of("port", Long.class, it -> MapPlan.portOf(form.stamp().apply(it)));
+        Index<V, Long> byPort = Versions.byPort(form.type());
         Index<V, Long> byDay =
                 Index.ofEach("day", Long.class, it -> plan.daysOf(form.stamp().apply(it)));
         List<Index<V, ?>> all =

@@ -1,5 +1,6 @@
 package io.driftwood.simulator.collections;
 
+import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
@@ -29,11 +30,11 @@ final class Versions {
 
     @Immutable
     @HeapName("Sailing")
-    record OldSailing(OldCall call) {}
+    record OldSailing(OldCall call, long port) {}
 
     @Immutable
     @HeapName("Sailing")
-    record NewSailing(NewCall call) {}
+    record NewSailing(NewCall call, long port) {}
 
     @HeapName("Vessel")
     record OldVessel(long booked, OldCall next, Set<OldCall> visited) {}
@@ -86,7 +87,7 @@ final class Versions {
                     Field.of(OldCargo::stamp)),
             new Form<>(
                     OldSailing.class,
-                    (stamp, _) -> new OldSailing(new OldCall(stamp)),
+                    (stamp, _) -> new OldSailing(new OldCall(stamp), MapPlan.portOf(stamp)),
                     it -> it.call.stamp,
                     null,
                     null),
@@ -110,7 +111,7 @@ final class Versions {
                     Field.of(NewCargo::stamp)),
             new Form<>(
                     NewSailing.class,
-                    (stamp, seal) -> new NewSailing(newCall(stamp, seal)),
+                    (stamp, seal) -> new NewSailing(newCall(stamp, seal), MapPlan.portOf(stamp)),
                     it -> it.call.stamp,
                     it -> sealOf(it.call),
                     null),
@@ -126,6 +127,14 @@ final class Versions {
                     NewVessel::visited));
 
     private Versions() {}
+
+    /** It is on a component, so programs that have not declared it must keep it up too. */
+    static <V> Index<V, Long> byPort(Class<V> type) {
+        Index<?, Long> index = type == OldSailing.class
+                ? Index.of("port", Long.class, OldSailing::port)
+                : Index.of("port", Long.class, NewSailing::port);
+        return (Index<V, Long>) index;
+    }
 
     private static NewCall newCall(long stamp, Seal seal) {
         return new NewCall(stamp, seal.number, seal.permit);
