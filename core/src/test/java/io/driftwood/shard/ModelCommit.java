@@ -350,9 +350,12 @@ final class ModelCommit {
     /** One that changes nothing shares its object, if an add follows. */
     private boolean skipsIdleGrow(Reader operands) {
         ModelObject now = model.state.get(model.addable(object));
+        Reader counts = new Reader().wrap(operands.array(), operands.position(), operands.remaining());
+        for (int most : new int[] {ObjectLayout.MAX_REFS, ObjectLayout.MAX_LONGS, ObjectLayout.MAX_BLOBS})
+            require(counts.i32() <= most);
         for (List<?> fields : List.of(now.refs(), now.longs(), now.blobs())) {
             int wanted = operands.i32();
-            if (wanted < 0 || wanted > fields.size()) return false;
+            if (wanted > fields.size()) return false;
         }
         in.skip(operands.position() - in.position());
         return true;
