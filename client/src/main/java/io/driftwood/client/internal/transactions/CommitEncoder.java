@@ -38,10 +38,8 @@ final class CommitEncoder {
         Arrays.sort(puts);
     }
 
-    void writeGuardsAndEdits(CommitPlan.Portion portion, Request request) {
-        List<Access> guards = portion.guards();
+    void writeGuardsAndEdits(List<Access> guards, List<Access> edits, Request request) {
         for (int i = 0; i < guards.size(); i++) guards.get(i).addTo(request, blanks);
-        List<Access> edits = portion.edits();
         if (edits.size() > 1) {
             // The sort is stable, so the edits of one object stay in the order in which they were made.
             edits = new ArrayList<>(edits);

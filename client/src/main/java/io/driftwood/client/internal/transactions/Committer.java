@@ -393,7 +393,8 @@ public final class Committer {
             /** Once the head has been written. */
             final void writeChanges(CommitEncoder encoder) {
                 headBytes = ops.length();
-                encoder.writeGuardsAndEdits(plan.portionOf(shard), this);
+                CommitPlan.Portion portion = plan.portionOf(shard);
+            encoder.writeGuardsAndEdits(portion.guards(), portion.edits(), this);
                 if (plan.posts()) encoder.writeAllPuts(this);
                 else encoder.writePutsOf(shard, this);
             }
