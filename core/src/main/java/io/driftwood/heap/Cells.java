@@ -26,6 +26,10 @@ final class Cells {
     /** A run with more objects than this wastes less than the fifth that the {@link Compactor} tolerates. */
     static final int MAX_IN_SPARSE_RUN = 52;
 
+    /** The most of a cell that is fetched. The processor foresees the rest of a longer one by itself. */
+    private static final int MAX_FETCHED_BYTES = 128;
+
+    private static final int LAST_INT = 0xFE;
     private static final int TABLE_STRIDE = Long.BYTES;
     private static final int STRIDE_BITS = 10;
     private static final int PLACE_SHIFT = 28;
@@ -50,19 +54,31 @@ final class Cells {
 
     /** Whatever reads a cell must know that it is written, or is held by a snapshot. */
     long cell(int slot) {
-        long geometry = words.get(Words.GEOMETRY, slot >>> 6);
+        return cell(words.get(Words.GEOMETRY, slot >>> 6), slot);
+    }
+
+    private static long cell(long geometry, int slot) {
         return (geometry >>> STRIDE_BITS) + (long) stride(geometry) * (slot & 63);
+    }
+
+    /** The slot's cell, or 0 if that is not written. */
+    private long writtenCell(int slot) {
+        long record = words.record(slot >>> 6);
+        boolean isWritten = (Memory.getLong(record + Words.WRITTEN) & (1L << slot)) != 0;
+        return isWritten ? cell(Memory.getLong(record + Words.GEOMETRY), slot) : 0;
     }
 
     /** The generation of the slot's object, or -1 if it has none. */
     int generationIfLive(int slot) {
-        if (words.has(Words.WRITTEN, slot)) return generation(slot);
+        long cell = writtenCell(slot);
+        if (cell != 0) return Tags.generation(Memory.getInt(cell));
         return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
     /** A free slot looks like a blank. */
     long imageOrBlank(int slot) {
-        return words.has(Words.WRITTEN, slot) ? image(slot) : Pages.BLANK_ADDRESS;
+        long cell = writtenCell(slot);
+        return cell != 0 ? imageIn(cell) : Pages.BLANK_ADDRESS;
     }
 
     int sizeIfLive(int slot) {
@@ -71,29 +87,69 @@ final class Cells {
     }
 
     /**
-     * Turns slots into what {@link #imageOrBlank} gives, and brings their cells into the cache, even those that are yet
-     * to be filled. Each miss has a loop to itself, so that the processor can run far enough ahead to overlap them.
+     * Brings these slots' cells into the cache, even if they are yet to be filled, and overwrites the array. Each miss has a loop
+     * to itself, so that the processor can run far enough ahead to overlap them.
      */
-    void locate(long[] each, int count) {
+    void fetchCells(long[] each, int count) {
+        findCells(each, count);
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            long cell = each[i] >>> Byte.SIZE;
+            long lastInt = each[i] & LAST_INT;
+            // Even a small cell may lie across three cache lines, and one that was left out would be a wait of its own.
+            sum += Memory.getInt(cell) + Memory.getInt(cell + (lastInt >>> 1)) + Memory.getInt(cell + lastInt);
+        }
+        fetched += sum;
+    }
+
+    /** Turns slots into {@code | cell | offset of its last int: 7 | is written: 1 |}, where the offset's lowest bit is left out. */
+    private void findCells(long[] each, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) sum += words.get(Words.GEOMETRY, (int) each[i] >>> 6);
         fetched = sum;
         for (int i = 0; i < count; i++) {
             int slot = (int) each[i];
-            // A cell's address is even, so an odd one can say that there is nothing in it.
-            if (words.has(Words.WRITTEN, slot)) each[i] = cell(slot);
-            else each[i] = (hasAny(slot >>> 6) ? cell(slot) : Pages.BLANK_ADDRESS) + 1;
+            long record = words.record(slot >>> 6);
+            long geometry = Memory.getLong(record + Words.GEOMETRY);
+            long written = (Memory.getLong(record + Words.WRITTEN) >>> slot) & 1;
+            int lastInt = Math.min(MAX_FETCHED_BYTES, stride(geometry)) - Integer.BYTES;
+            each[i] = geometry == 0
+                    ? Pages.BLANK_ADDRESS << Byte.SIZE
+                    : (cell(geometry, slot) << Byte.SIZE) | lastInt | written;
         }
-        touch(each, count);
-        for (int i = 0; i < count; i++) each[i] = (each[i] & 1) == 0 ? imageIn(each[i]) : Pages.BLANK_ADDRESS;
     }
 
-    void touch(long[] addresses, int count) {
-        long sum = 0;
-        // A small object usually lies across two cache lines.
+    /** Turns slots into what {@link #imageOrBlank} gives, and fetches their objects. */
+    void locate(long[] each, int count) {
+        fetchCells(each, count);
+        findImages(each, count);
+    }
+
+    /** The same, but it fetches no more than so many bytes of each, which are within {@link Pages#SLACK_BYTES}. */
+    void locateStarts(long[] each, int count, int bytes) {
+        findCells(each, count);
+        int sum = 0;
         for (int i = 0; i < count; i++)
-            sum += Memory.getInt(addresses[i]) + Memory.getInt(addresses[i] + Pages.SLACK_BYTES);
-        fetched = sum;
+            sum += Memory.getInt(each[i] >>> Byte.SIZE) + Memory.getInt((each[i] >>> Byte.SIZE) + bytes);
+        fetched += sum;
+        findImages(each, count);
+    }
+
+    private void findImages(long[] each, int count) {
+        boolean areAllDirect = true;
+        for (int i = 0; i < count; i++) {
+            long cell = each[i] >>> Byte.SIZE;
+            if ((each[i] & 1) == 0) {
+                each[i] = Pages.BLANK_ADDRESS;
+            } else {
+                each[i] = imageIn(cell);
+                areAllDirect &= isDirect(Memory.getLong(cell));
+            }
+        }
+        if (areAllDirect) return;
+        int sum = 0;
+        for (int i = 0; i < count; i++) sum += Memory.getInt(each[i]) + Memory.getInt(each[i] + Pages.SLACK_BYTES);
+        fetched += sum;
     }
 
     private static int stride(long geometry) {

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * header, which is in the cache already. What fails a check throws {@link HeapAccessException}, and changes nothing.
  */
 public final class Heap {
-    /** So many reference fields come into the cache with the header. */
-    private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
-
     private final int shard;
     private final Words words = new Words();
     private final Pages pages = new Pages();
@@ -40,7 +37,7 @@ public final class Heap {
     private @Nullable HeapSnapshot snapshot;
     private @Nullable IntConsumer changeListener;
 
-    /** Only so that the compiler cannot drop the loads that {@link #fetchSlots} makes. */
+    /** Only so that the compiler cannot drop the loads that {@link #fetchEntries} makes. */
     long fetched;
 
     public Heap(int shard) {
@@ -53,6 +50,11 @@ public final class Heap {
 
     public boolean isLocal(long ref) {
         return Refs.shard(ref) == shard;
+    }
+
+    /** 1 or 0, for callers that must not branch on it. */
+    public int localBit(long ref) {
+        return ((Refs.shard(ref) ^ shard) - 1) >>> 31;
     }
 
     public boolean contains(long ref) {
@@ -132,28 +134,6 @@ public final class Heap {
         return layoutVersion;
     }
 
-    /**
-     * Brings the objects into the cache, with a reference field of each, overwriting the arrays. Java has no prefetch instruction, but loads that do not
-     * depend on one another, in a loop short enough for the processor to run far ahead, come to the same thing.
-     */
-    public void fetch(long[] refs, int[] refFields, int count) {
-        int here = 0;
-        for (int i = 0; i < count; i++) {
-            int slot = Refs.slot(refs[i]);
-            if (!isLocal(refs[i]) || slot >= slots.end()) continue;
-            refFields[here] = refFields[i];
-            refs[here++] = slot;
-        }
-        fetchSlots(refs, here);
-        long sum = 0;
-        for (int i = 0; i < here; i++) {
-            // In a large table, the field is far from the header. One that the object lacks is not touched (H3).
-            if (refFields[i] >= NEAR_FIELDS && refFields[i] < ObjectLayout.refs(Memory.getLong(refs[i])))
-                sum += Memory.getLong(refs[i] + ObjectLayout.refOffset(refFields[i]));
-        }
-        fetched += sum;
-    }
-
     /** Brings in only what {@link #contains} needs. */
     public void fetchEntries(long[] refs, int count) {
         long sum = 0;
@@ -168,15 +148,8 @@ public final class Heap {
         fetched = sum;
     }
 
-    /** As {@link #fetch}, given slots. */
-    void fetchSlots(long[] each, int count) {
-        locate(each, count);
-        cells.touch(each, count);
-    }
-
-    /** Turns slots into addresses. That reads their cells, so it also fetches the objects that lie in runs. */
-    void locate(long[] each, int count) {
-        cells.locate(each, count);
+    Cells cells() {
+        return cells;
     }
 
     public long header(int slot) {

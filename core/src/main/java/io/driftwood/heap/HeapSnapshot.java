@@ -97,7 +97,7 @@ public final class HeapSnapshot {
     private void fetch(int word, long bits) {
         int count = 0;
         for (; bits != 0; bits &= bits - 1) ahead[count++] = 64L * word + Long.numberOfTrailingZeros(bits);
-        heap.fetchSlots(ahead, count);
+        cells.locate(ahead, count);
     }
 
     private void writeAsItWas(int slot, Writer out) {

@@ -25,7 +25,7 @@ public final class ScanBatch {
     public void fetch(int[] slots, int count) {
         size = 0;
         for (int i = 0; i < count; i++) addresses[i] = slots[i];
-        heap.locate(addresses, count);
+        heap.cells().locateStarts(addresses, count, ObjectLayout.refOffset(FEW_REFS));
         for (int i = 0; i < count; i++) refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
         size = count;
         layoutVersion = heap.layoutVersion();

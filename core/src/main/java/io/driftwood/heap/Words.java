@@ -71,8 +71,13 @@ final class Words {
     }
 
     private long address(int field, int word) {
+        return record(word) + field;
+    }
+
+    /** Where the word's fields begin, for those who need several. */
+    long record(int word) {
         long aligned = (chunks[word >>> CHUNK_BITS] + RECORD_BYTES) & -RECORD_BYTES;
-        return aligned + (long) RECORD_BYTES * (word & ((1 << CHUNK_BITS) - 1)) + field;
+        return aligned + (long) RECORD_BYTES * (word & ((1 << CHUNK_BITS) - 1));
     }
 
     void extendTo(int newCount) {

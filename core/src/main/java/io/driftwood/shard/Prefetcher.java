@@ -1,13 +1,14 @@
 package io.driftwood.shard;
 
+import io.driftwood.heap.FetchBatch;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
@@ -20,34 +21,31 @@ import io.driftwood.wire.message.DeliveryKind;
 final class Prefetcher {
     private static final int MAX_OBJECTS = 2048;
     private static final int MAX_ELEMENTS = 64;
+    private static final int MAX_BRANCH_BYTES = Limit.PATH_EDGES.max() * PathLayout.EDGE_BYTES;
     private static final byte[] NO_BYTES = {};
 
-    private final Heap heap;
+    /** So many reference fields come into the cache with an object's header. */
+    private static final int NEAR_FIELDS = 8;
+
+    /** Most objects have no more references than this. */
+    private static final int FEW_REFS = 4;
+
+    /** An object's note in the batch is this, the range of a path that goes on from it, or the complement of a field that will be used. */
+    private static final long LEADS_NOWHERE = 0;
+
+    private final FetchBatch batch;
     private final Reader in = new Reader();
-
-    /** The objects that will be visited, breadth first, and for each the range of a path that goes on from it. */
-    private final long[] refs = new long[MAX_OBJECTS];
-
-    private final int[] pathStarts = new int[MAX_OBJECTS];
-    private final int[] pathEnds = new int[MAX_OBJECTS];
-
-    /** For each, a reference field that will be used, or 0. */
-    private final int[] refFields = new int[MAX_OBJECTS];
-
-    private final long[] step = new long[MAX_OBJECTS];
-    private final int[] stepFields = new int[MAX_OBJECTS];
-    private int count;
 
     /** What the paths lie in. All the frames that are fetched together share it. */
     private byte[] paths = NO_BYTES;
 
     Prefetcher(Heap heap) {
-        this.heap = heap;
+        this.batch = new FetchBatch(heap);
     }
 
     /** Notes the requests that follow so many bytes at the head of a frame. Their framing has been checked. */
     void add(Reader frame, int headBytes) {
-        for (frame.skip(headBytes); frame.hasMore() && count < MAX_OBJECTS; ) {
+        for (frame.skip(headBytes); frame.hasMore() && !batch.isFull(); ) {
             try {
                 addRequest(in.slice(frame, frame.i32()));
             } catch (MalformedException e) {
@@ -100,17 +98,18 @@ final class Prefetcher {
     }
 
     private void addPuts(Reader request) {
-        while (request.hasMore() && count < MAX_OBJECTS) {
-            note(request.i64());
+        while (request.hasMore() && !batch.isFull()) {
+            batch.addCell(request.i64());
             addImage(request);
         }
+        request.skip(request.remaining());
     }
 
     /** Notes the blanks that the body of a DELIVER frame will fill. It has been checked. */
     void addDeliveries(Reader body) {
-        for (DeliverMessage.read(body); body.hasMore() && count < MAX_OBJECTS; ) {
+        for (DeliverMessage.read(body); body.hasMore() && !batch.isFull(); ) {
             int at = body.position();
-            if (DeliveryKind.skip(body) == DeliveryKind.OBJECT) note(Bytes.i64(body.array(), at + 1));
+            if (DeliveryKind.skip(body) == DeliveryKind.OBJECT) batch.addCell(Bytes.i64(body.array(), at + 1));
         }
     }
 
@@ -120,66 +119,65 @@ final class Prefetcher {
     }
 
     private void addRefField(Reader request, int bytesAfter) {
-        note(request.i64(), request.i32(), 0, 0);
+        long target = request.i64();
+        int field = request.i32();
+        batch.add(target, field < NEAR_FIELDS ? LEADS_NOWHERE : ~field);
         request.skip(bytesAfter);
     }
 
     /** The references that it stores will be checked. */
     private void addImage(Reader request) {
         int at = request.position();
-        ObjectLayout.skip(request);
-        int stored = ObjectLayout.refs(Bytes.i64(request.array(), at));
-        for (int field = 0; field < stored; field++)
-            note(Bytes.i64(request.array(), at + ObjectLayout.refOffset(field)));
+        int size = ObjectLayout.skip(request);
+        byte[] image = request.array();
+        int field = 0;
+        // A loop that ended with the references would be mispredicted for nearly every image, and a long does no harm.
+        if (size >= ObjectLayout.refOffset(FEW_REFS))
+            for (; field < FEW_REFS; field++) batch.addCell(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
+        for (int stored = ObjectLayout.refs(Bytes.i64(image, at)); field < stored; field++)
+            batch.addCell(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
     }
 
+    /** The path is not checked yet, so {@link #followEdges} keeps within its range. */
     private void addPath(Reader request) {
         long target = request.i64();
         request.skip(1);
-        int first = PathLayout.skip(request);
+        int first = request.skip(PathLayout.EDGE_BYTES * request.u16());
         if (paths == NO_BYTES) paths = request.array();
-        if (paths == request.array()) notePath(target, first, request.position());
+        if (paths == request.array()) batch.add(target, range(first, request.position()));
+    }
+
+    private static long range(int start, int end) {
+        return ((long) start << 32) | end;
     }
 
     private void note(long ref) {
-        note(ref, 0, 0, 0);
-    }
-
-    private void notePath(long ref, int pathStart, int pathEnd) {
-        note(ref, pathStart < pathEnd ? PathLayout.field(paths, pathStart) : 0, pathStart, pathEnd);
-    }
-
-    private void note(long ref, int refField, int pathStart, int pathEnd) {
-        if (!heap.isLocal(ref) || count == MAX_OBJECTS) return;
-        refFields[count] = refField;
-        pathStarts[count] = pathStart;
-        pathEnds[count] = pathEnd;
-        refs[count++] = ref;
+        batch.add(ref, LEADS_NOWHERE);
     }
 
     /** Fetches all that has been noted, and forgets it. */
     void fetch() {
-        for (int next = 0; next < count; ) {
-            int depthEnd = count;
-            System.arraycopy(refs, next, step, 0, depthEnd - next);
-            System.arraycopy(refFields, next, stepFields, 0, depthEnd - next);
-            heap.fetch(step, stepFields, depthEnd - next);
-            for (; next < depthEnd; next++) if (pathStarts[next] < pathEnds[next]) noteEdges(next);
+        int objects = batch.fetch();
+        for (int left = MAX_OBJECTS; objects > 0 && objects < left; objects = batch.fetch()) {
+            left -= objects;
+            for (int object = 0; object < objects; object++) {
+                long note = batch.note(object);
+                if (note < 0) batch.follow(object, (int) ~note, (int) ~note, LEADS_NOWHERE);
+                else followEdges(object, (int) (note >>> 32), (int) note);
+            }
         }
-        count = 0;
         paths = NO_BYTES;
     }
 
     /** Of a chain, only the first link. */
-    private void noteEdges(int object) {
-        if (!heap.contains(refs[object])) return;
-        int slot = Refs.slot(refs[object]);
-        int fields = ObjectLayout.refs(heap.header(slot));
-        for (int edge = pathStarts[object]; edge < pathEnds[object]; edge = PathLayout.end(paths, edge)) {
+    private void followEdges(int object, int first, int end) {
+        for (int edge = first, next; edge < end; edge = next) {
+            next = Math.min(end, PathLayout.end(paths, edge));
+            // M4: each of a thousand objects could otherwise be given thousands of edges to look at.
+            if (next - edge > MAX_BRANCH_BYTES) return;
             int field = PathLayout.field(paths, edge);
-            int last = Math.min(fields - 1, field == PathLayout.EACH ? MAX_ELEMENTS - 1 : field);
-            for (int each = Math.max(0, field); each <= last && count < MAX_OBJECTS; each++)
-                notePath(heap.getRef(slot, each), edge + PathLayout.EDGE_BYTES, PathLayout.end(paths, edge));
+            int last = field == PathLayout.EACH ? MAX_ELEMENTS - 1 : field;
+            batch.follow(object, field, last, range(edge + PathLayout.EDGE_BYTES, next));
         }
     }
 }

@@ -28,6 +28,7 @@ final class HeapCost {
     private final long[] objects = new long[spentNs.length];
     private final int[] orders = new int[REPLANS_IN_A_TURN];
     private final long[] refs = new long[Churn.PARTS * REPLANS_IN_A_TURN];
+    private final FetchBatch batch = new FetchBatch(heap);
     private final Writer out = new Writer();
     private long sinceNs;
 
@@ -68,10 +69,10 @@ final class HeapCost {
             orders[i] = churn.nextOrder();
             System.arraycopy(churn.parts, Churn.PARTS * orders[i], refs, Churn.PARTS * i, Churn.PARTS);
         }
-        long[] fetched = refs.clone();
-        int[] fields = new int[refs.length];
+
         sinceNs = System.nanoTime();
-        heap.fetch(fetched, fields, refs.length);
+        for (long ref : refs) batch.add(ref, 0);
+        batch.fetch();
         for (long ref : refs) {
             check(heap.contains(ref), "plans are whole");
             heap.copyImage(Refs.slot(ref), out.truncate(0));

@@ -83,8 +83,13 @@ class HeapTest {
     void fetchingTouchesNoFieldThatAnObjectLacks() {
         long[] refs = {add(2, 7), heap.create(), Refs.of(heap.shard(), 1000, 1)};
         byte[] before = contents(heap);
-        for (int bad : new int[] {-1, 25, 1 << 27, Integer.MAX_VALUE, Integer.MIN_VALUE})
-            heap.fetch(refs.clone(), new int[] {bad, bad, bad}, refs.length);
+        FetchBatch batch = new FetchBatch(heap);
+        for (int bad : new int[] {-1, 25, 1 << 27, Integer.MAX_VALUE, Integer.MIN_VALUE}) {
+            for (long ref : refs) batch.add(ref, 0);
+            assertEquals(2, batch.fetch());
+            for (int object = 0; object < 2; object++) batch.follow(object, bad, bad, 0);
+            assertEquals(0, batch.fetch());
+        }
         assertArrayEquals(before, contents(heap));
     }
 
