@@ -155,6 +155,7 @@ final class Interpreter {
             }
             budgetEnd -= finish();
         }
+        results.endFrame();
         int workBytes = replyAt + FRAME_BUDGET_BYTES - budgetEnd;
         // Results are only copied, which is much quicker than other work.
         if (kind == FrameKind.WRITE) entryBudgetBytes -= workBytes + (reply.length() - replyAt) / 4;

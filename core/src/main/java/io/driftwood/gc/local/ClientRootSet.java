@@ -59,9 +59,25 @@ public final class ClientRootSet {
         this.tracer = tracer;
     }
 
-    public void add(long ref, long number) {
-        int slot = Refs.slot(ref);
-        if (!heap.isLocal(ref) || !unexported.get(slot)) return;
+    /** The reply to this frame shows the first so many references, which may be of any shard. It overwrites the array. */
+    public void addAll(long[] refs, int length, long number) {
+        // Both tests are toss-ups, and a branch on either would stop the processor at each cache miss.
+        int locals = 0;
+        for (int i = 0; i < length; i++) {
+            long ref = refs[i];
+            refs[locals] = Refs.slot(ref);
+            locals += heap.localBit(ref);
+        }
+        int kept = 0;
+        for (int i = 0; i < locals; i++) {
+            int slot = (int) refs[i];
+            refs[kept] = slot;
+            kept += unexported.bit(slot);
+        }
+        for (int i = 0; i < kept; i++) add((int) refs[i], number);
+    }
+
+    private void add(int slot, long number) {
         if (number == UNNUMBERED) {
             unexported.clear(slot);
         } else if (count < handedOut.length || grow()) {
@@ -75,7 +91,7 @@ public final class ClientRootSet {
     /** The reply to this frame grants these leased references. */
     public void add(RefWord leased, long number) {
         for (long bits = leased.mask(); bits != 0; bits &= bits - 1)
-            add(leased.ref(heap.shard(), Long.numberOfTrailingZeros(bits)), number);
+            add(64 * leased.word() + Long.numberOfTrailingZeros(bits), number);
     }
 
     private boolean grow() {

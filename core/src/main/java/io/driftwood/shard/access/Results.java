@@ -1,5 +1,7 @@
 package io.driftwood.shard.access;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
@@ -13,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Writes a request's results. Every reference goes out through here, so that each is among the program's roots (L2). */
 public final class Results {
     private static final int MAX_BYTES = Limit.RESULT_BYTES.max();
+
+    /** Most objects have no more references than this. */
+    private static final int FEW_REFS = 4;
+
+    /** References that have been written, and are not among the roots yet. Each is a cache miss there, so they go together. */
+    private final long[] shown = new long[256];
+
+    private int shownCount;
 
     private final Heap heap;
     private Writer out = new Writer(0);
@@ -35,6 +45,7 @@ public final class Results {
             @Nullable ClientRootSet roots,
             int roomBytes,
             @Nullable RequestFailure ifNoRoom) {
+        check(shownCount == 0, "L2: all that the last frame showed is among its program's roots");
         out = reply;
         refusal = ifNoRoom;
         unrun = 0;
@@ -42,6 +53,21 @@ public final class Results {
         roomEnd = (long) frameAt + roomBytes;
         number = frameNumber;
         clientRoots = roots;
+    }
+
+    /** It must be called before the reply is sent, and before the collector next runs. */
+    public void endFrame() {
+        addShownToRoots();
+    }
+
+    private void addShownToRoots() {
+        if (clientRoots != null) clientRoots.addAll(shown, shownCount, number);
+        shownCount = 0;
+    }
+
+    private void show(long ref) {
+        if (shownCount == shown.length) addShownToRoots();
+        shown[shownCount++] = ref;
     }
 
     public void beginRequest() {
@@ -96,7 +122,7 @@ public final class Results {
 
     public void ref(long ref) {
         out.i64(ref);
-        if (clientRoots != null) clientRoots.add(ref, number);
+        if (clientRoots != null) show(ref);
     }
 
     public void image(int slot) {
@@ -104,9 +130,17 @@ public final class Results {
         heap.copyImage(slot, out);
         if (clientRoots == null) return;
         byte[] image = out.array();
-        for (int field = ObjectLayout.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
-            clientRoots.add(Bytes.i64(image, at + ObjectLayout.refOffset(field)), number);
+        int count = ObjectLayout.refs(Bytes.i64(image, at));
+        if (count > FEW_REFS
+                || shownCount + FEW_REFS > shown.length
+                || at + ObjectLayout.refOffset(FEW_REFS) > image.length) {
+            for (int field = 0; field < count; field++) show(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
+            return;
         }
+        // A loop that ended with the references would be mispredicted for nearly every object.
+        for (int field = 0; field < FEW_REFS; field++)
+            shown[shownCount + field] = Bytes.i64(image, at + ObjectLayout.refOffset(field));
+        shownCount += count;
     }
 
     public void blob(int slot, int blob) {
