@@ -235,19 +235,26 @@ public final class Heap {
 
     /** Makes from 1 to {@code most} blanks of one word. The caller has asked {@link #leasable}. */
     public RefWord lease(int sizeClass, int most) {
+        // This is short enough to be inlined, so that its result need not be allocated.
+        long mask = leaseSlots(sizeClass, most);
+        int word = slots.openWord(sizeClass);
+        return new RefWord(word, generationOf(word), mask);
+    }
+
+    private long leaseSlots(int sizeClass, int most) {
         check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
         int room = SizeClasses.cellBytes(sizeClass);
         boolean opensWord = !slots.hasOpenWord(sizeClass);
-        RefWord leased = slots.take(sizeClass, most);
-        int word = leased.word();
+        long mask = slots.take(sizeClass, most);
+        int word = slots.openWord(sizeClass);
         if (opensWord || !cells.hasAny(word)) provideCells(word, room);
         // A snapshot may still owe the objects that were swept from these cells.
-        beforeChange(word, leased.mask(), leased.mask());
-        cells.putBlanks(word, leased.mask(), leased.generation(), room);
-        slots.occupy(word, leased.mask());
-        tally.add(word, leased.mask(), leased.mask(), room);
-        allocated += leased.count();
-        return leased;
+        beforeChange(word, mask, mask);
+        cells.putBlanks(word, mask, generationOf(word), room);
+        slots.occupy(word, mask);
+        tally.add(word, mask, mask, room);
+        allocated += Long.bitCount(mask);
+        return mask;
     }
 
     /** A word that has many objects of other sizes makes do with a table, or a run's cells for those would be wasted. */

@@ -4,7 +4,6 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
@@ -97,14 +96,18 @@ final class SlotAllocator {
         return fresh[sizeClass] != 0;
     }
 
-    /** Chooses from 1 to {@code most} slots. The caller must {@link #occupy} them before it asks again. */
-    RefWord take(int sizeClass, int most) {
+    int openWord(int sizeClass) {
+        return openWords[sizeClass];
+    }
+
+    /** Chooses from 1 to {@code most} slots of the {@link #openWord}. The caller must {@link #occupy} them before it asks again. */
+    long take(int sizeClass, int most) {
         if (!hasOpenWord(sizeClass)) open(choose(sizeClass), sizeClass);
         long taken = Bitmap.lowest(fresh[sizeClass], most);
         fresh[sizeClass] &= ~taken;
         int word = openWords[sizeClass];
         end = Math.max(end, 64 * word + 64 - Long.numberOfLeadingZeros(taken));
-        return new RefWord(word, Tags.generation(tag(word)), taken);
+        return taken;
     }
 
     /** First fit, so that a heap which has shrunk churns in its lowest words, and the others can stay compacted. */

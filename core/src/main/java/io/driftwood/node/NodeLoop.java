@@ -20,14 +20,11 @@ import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.Demand;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.FenceMessage;
@@ -169,36 +166,27 @@ final class NodeLoop implements LoopView {
         if (keys != null && !keys.isValid(program, header.key()))
             throw new MalformedException("that is not the key of program " + program + " in this cluster");
         Coordinator coordinator = forDirectory ? coordinator() : null;
-        Milestone seen = header.seen();
         if (coordinator != null) {
-            if (!witnesses.turnAway(group(group), program, seen, from))
-                coordinator.fromProgram(type, program, from, body);
+            if (!witnesses.turnAway(group(group), header, from)) coordinator.fromProgram(type, program, from, body);
         } else if (keys == null || forDirectory) redirect(from, group);
-        else programToShard(type, group, header.session(), seen, header.demand(), keys, from, body);
+        else programToShard(type, group, header, keys, from, body);
     }
 
     private void programToShard(
-            MessageType type,
-            int group,
-            long session,
-            @Nullable Milestone seen,
-            Demand demand,
-            ProgramKeys keys,
-            Link from,
-            Reader body) {
+            MessageType type, int group, ProgramHeader head, ProgramKeys keys, Link from, Reader body) {
 
         Shard shard = ledShard(group);
         if (shard == null) {
-            keepOrRedirect(
-                    group, from, body, kept -> programToShard(type, group, session, seen, demand, keys, from, kept));
+            ProgramHeader copy = head.copy();
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, copy, keys, from, kept));
             return;
         }
-        int program = SessionId.program(session);
-        if (witnesses.turnAway(group(group), program, seen, from)) return;
-        shard.asked(type, session, from, demand);
+        if (witnesses.turnAway(group(group), head, from)) return;
+        shard.asked(type, head, from);
         if (type == MessageType.FENCE)
-            shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
-        else shard.fromProgram(type, session, from, body);
+            shard.fence(
+                    head.program(), from, keys.unseal(FenceMessage.read(body).fence()));
+        else shard.fromProgram(type, head.session(), from, body);
     }
 
     private void nodeToShard(MessageType type, int group, Link from, Reader body) {

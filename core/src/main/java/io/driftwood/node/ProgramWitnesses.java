@@ -9,6 +9,7 @@ import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.RestartedMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,42 +39,42 @@ final class ProgramWitnesses {
     }
 
     /** Whether the group's leader must drop the frame. The program sends it again until it is answered or expired. */
-    boolean turnAway(@Nullable Group leader, int program, @Nullable Milestone seen, Link from) {
-        if (leader == null || seen == null) return false;
-        if (lacks(leader, seen)) {
-            tellOnceConfirmed(leader, program, seen, from);
+    boolean turnAway(@Nullable Group leader, ProgramHeader header, Link from) {
+        if (leader == null || !header.isWitness()) return false;
+        if (lacks(leader, header)) {
+            tellOnceConfirmed(leader, header.copy(), from);
             return true;
         }
         LogPosition committed = leader.committed();
+        if (leader.id() == Refs.DIRECTORY || committed.past() == header.seenPast()) return false;
         Milestone reached = new Milestone(committed.past(), committed.index());
-        if (leader.id() == Refs.DIRECTORY || reached.past() == seen.past()) return false;
         // F8: only another group may be able to tell that the program is of a time that was undone.
         from.send(new RestartedMessage(reached, loop.nanoTime() - startedNs).frame(out, leader.id()));
         return true;
     }
 
-    private static boolean lacks(Group leader, Milestone seen) {
-        return leader.committed().lacks(seen.past(), seen.index());
+    private static boolean lacks(Group leader, ProgramHeader header) {
+        return leader.committed().lacks(header.seenPast(), header.seenIndex());
     }
 
-    private void tellOnceConfirmed(Group leader, int program, Milestone seen, Link from) {
+    private void tellOnceConfirmed(Group leader, ProgramHeader header, Link from) {
         if (loop.nanoTime() - nextConfirmNs < 0) return;
         nextConfirmNs = loop.nanoTime() + CONFIRM_EVERY_NS;
         // A deposed leader lacks what its successor has told the program, and that must expire nobody.
         leader.confirm(() -> {
-            if (lacks(leader, seen)) tell(leader, program, seen, from);
+            if (lacks(leader, header)) tell(leader, header, from);
         });
     }
 
-    private void tell(Group leader, int program, Milestone seen, Link to) {
-        to.send(new ExpiredMessage(program).frame(out, leader.id()));
+    private void tell(Group leader, ProgramHeader header, Link to) {
+        to.send(new ExpiredMessage(header.program()).frame(out, leader.id()));
         if (loop.nanoTime() - nextWarningNs < 0) return;
         nextWarningNs = loop.nanoTime() + WARN_EVERY_NS;
         LOG.warn(
                 "Program {} says that it saw {} commit an entry {}, which it does not have, and is told that it has expired. If that is true,"
                         + " its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
-                program,
+                header.program(),
                 StatusFormat.group(leader.id()),
-                seen.index());
+                header.seenIndex());
     }
 }

@@ -3,7 +3,7 @@ package io.driftwood.shard;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.wire.Bottleneck;
-import io.driftwood.wire.Demand;
+import io.driftwood.wire.message.ProgramHeader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +141,7 @@ final class CreditPool {
         round = new Round(nowNs);
     }
 
-    void asked(Share share, Demand demand, long nowNs) {
+    void asked(Share share, ProgramHeader demand, long nowNs) {
         advance(nowNs);
         if (demand.roundTripUs() > 0) {
             // One program that was paused, or that lies, must not pass for a queue.

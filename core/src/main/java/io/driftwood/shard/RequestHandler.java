@@ -29,6 +29,7 @@ import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.MarkMessage;
 import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.PassedReplyMessage;
+import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.ReplyHeader;
@@ -176,7 +177,7 @@ final class RequestHandler {
     }
 
     /** A1. It comes just before the READ or WRITE that brought it. */
-    void asked(long id, boolean writes, Link from, Demand demand) {
+    void asked(long id, boolean writes, Link from, ProgramHeader demand) {
         ClientConnection client = state.collector.isFenced(SessionId.program(id)) ? null : admit(id, from);
         if (client == null) return;
         if (writes) writeCredit.asked(client.writeShare, demand, loop.nanoTime());

@@ -14,7 +14,6 @@ import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.Demand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
@@ -25,6 +24,7 @@ import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
+import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
@@ -66,9 +66,9 @@ public final class Shard implements StateMachine {
     }
 
     /** A1: what the session wants, as the header of the frame that it is about to be given says. */
-    public void asked(MessageType type, long session, Link from, Demand demand) {
-        if (leader != null && demand.wantedBytes() > 0)
-            leader.handler.asked(session, type == MessageType.WRITE, from, demand);
+    public void asked(MessageType type, ProgramHeader header, Link from) {
+        if (leader != null && header.wantedBytes() > 0)
+            leader.handler.asked(header.session(), type == MessageType.WRITE, from, header);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */

@@ -7,7 +7,6 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.RootUpdateMessage;
 import java.util.Arrays;
@@ -89,9 +88,8 @@ public final class ClientRootSet {
     }
 
     /** The reply to this frame grants these leased references. */
-    public void add(RefWord leased, long number) {
-        for (long bits = leased.mask(); bits != 0; bits &= bits - 1)
-            add(64 * leased.word() + Long.numberOfTrailingZeros(bits), number);
+    public void addLeased(int word, long mask, long number) {
+        for (long bits = mask; bits != 0; bits &= bits - 1) add(64 * word + Long.numberOfTrailingZeros(bits), number);
     }
 
     private boolean grow() {

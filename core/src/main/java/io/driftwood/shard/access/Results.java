@@ -151,7 +151,7 @@ public final class Results {
 
     public void leased(RefWord blanks) {
         blanks.write(out);
-        if (clientRoots != null) clientRoots.add(blanks, number);
+        if (clientRoots != null) clientRoots.addLeased(blanks.word(), blanks.mask(), number);
     }
 
     /** As {@link #checkSize} would after so many more, for a request that can't take back what it does. */

@@ -47,6 +47,9 @@ public final class RaftLog {
     /** The checkpoint's configuration and those after it, by index. */
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
 
+    /** Each frame from a program asks for the committed position, which should make no garbage. */
+    private LogPosition lastAsked = LogPosition.START;
+
     private Configuration configuration = Configuration.NONE;
 
     /** What the group had committed when this node last left it. */
@@ -358,8 +361,13 @@ public final class RaftLog {
     }
 
     public LogPosition positionAt(long index) {
-        return new LogPosition(
-                index, termAt(index), configurations.floorEntry(index).getValue());
+        Configuration then = index >= configurationIndex()
+                ? configuration
+                : configurations.floorEntry(index).getValue();
+        int entryTerm = termAt(index);
+        if (lastAsked.index() != index || lastAsked.term() != entryTerm || lastAsked.configuration() != then)
+            lastAsked = new LogPosition(index, entryTerm, then);
+        return lastAsked;
     }
 
     public CheckpointWriter beginCheckpoint(LogPosition position) {

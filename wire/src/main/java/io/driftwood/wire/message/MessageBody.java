@@ -12,7 +12,7 @@ public interface MessageBody {
     /** Makes the buffer into a whole frame. A program's frames need a {@link ProgramHeader} as well, and a reply's header is left blank. */
     default Writer frame(Writer out, int group) {
         out.begin(type(), group);
-        if (type().isReply()) new ReplyHeader().write(out);
+        if (type().isReply()) ReplyHeader.writeBlank(out);
         write(out);
         return out;
     }

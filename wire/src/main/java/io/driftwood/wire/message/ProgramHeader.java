@@ -17,8 +17,13 @@ public final class ProgramHeader {
     private int program;
     private long key;
     private int loop;
-    private Demand demand = Demand.NONE;
-    private @Nullable Milestone seen;
+
+    // The parts of a milestone and of a demand. As objects, they would be garbage that each frame left on a node.
+    private boolean isWitness;
+    private int seenPast;
+    private long seenIndex;
+    private int wantedBytes;
+    private int roundTripUs;
 
     public ProgramHeader set(int program, long key, int loop) {
         this.program = program;
@@ -35,30 +40,54 @@ public final class ProgramHeader {
         return having(Milestone.read(in)).wanting(Demand.read(in));
     }
 
+    public ProgramHeader copy() {
+        return new ProgramHeader().set(program, key, loop).having(seen()).wanting(new Demand(wantedBytes, roundTripUs));
+    }
+
     public ProgramHeader having(@Nullable Milestone seen) {
-        this.seen = seen;
+        isWitness = seen != null;
+        seenPast = seen == null ? 0 : seen.past();
+        seenIndex = seen == null ? 0 : seen.index();
         return this;
     }
 
     public ProgramHeader wanting(Demand demand) {
-        this.demand = demand;
+        wantedBytes = demand.wantedBytes();
+        roundTripUs = demand.roundTripUs();
         return this;
     }
 
     public void write(Writer out) {
-        out.i32(seen == null ? program : program | IS_WITNESS).i64(key);
-        if (seen == null) return;
-        seen.write(out.u8(loop));
-        demand.write(out);
+        out.i32(isWitness ? program | IS_WITNESS : program).i64(key);
+        if (!isWitness) return;
+        new Milestone(seenPast, seenIndex).write(out.u8(loop));
+        new Demand(wantedBytes, roundTripUs).write(out);
     }
 
     /** F7: the latest that the frame's group has told the program, or null if the program keeps no track. */
     public @Nullable Milestone seen() {
-        return seen;
+        return isWitness ? new Milestone(seenPast, seenIndex) : null;
     }
 
-    public Demand demand() {
-        return demand;
+    public boolean isWitness() {
+        return isWitness;
+    }
+
+    public int seenPast() {
+        return seenPast;
+    }
+
+    public long seenIndex() {
+        return seenIndex;
+    }
+
+    /** See {@link Demand}. */
+    public int wantedBytes() {
+        return wantedBytes;
+    }
+
+    public int roundTripUs() {
+        return roundTripUs;
     }
 
     public int program() {

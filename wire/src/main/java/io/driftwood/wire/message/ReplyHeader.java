@@ -13,6 +13,8 @@ public final class ReplyHeader {
     /** It follows the frame's type and group. */
     private static final int OFFSET = 3;
 
+    private static final byte[] BLANK = blank();
+
     private long term;
     private Milestone committed = Milestone.NONE;
     private int creditBytes;
@@ -48,6 +50,16 @@ public final class ReplyHeader {
     public void write(Writer out) {
         committed.write(out.i64(term));
         out.i32(creditBytes).code(bottleneck).i64(lastRun).i64(lastTaken);
+    }
+
+    private static byte[] blank() {
+        Writer out = new Writer();
+        new ReplyHeader().write(out);
+        return out.toArray();
+    }
+
+    static void writeBlank(Writer out) {
+        out.raw(BLANK, 0, BYTES);
     }
 
     /** Puts itself in place of the blank header that a reply was begun with. */
