@@ -73,9 +73,22 @@ final class Memory {
     static void discard(long address, long bytes) {
         long start = (address + Linux.PAGE_BYTES - 1) & -Linux.PAGE_BYTES;
         long end = (address + bytes) & -Linux.PAGE_BYTES;
+        if (start < end) advise(start, end - start, Linux.MADV_DONTNEED);
+    }
+
+    /** Gives memory to an unused stretch, as huge pages if the kernel has any. Only on Linux. */
+    static void faultInHuge(long address, long bytes) {
+        advise(address, bytes, Linux.MADV_HUGEPAGE);
+        for (long page = address; page < address + bytes; page += Linux.PAGE_BYTES) putLong(page, 0);
+        // The huge pages stay. But the kernel must not make new ones here by itself, which would fill in what had been
+        // discarded.
+        advise(address, bytes, Linux.MADV_NOHUGEPAGE);
+    }
+
+    /** If it fails, the pages only stay as they are. */
+    private static void advise(long address, long bytes, int advice) {
         try {
-            // If it fails, the pages only stay.
-            if (start < end) Linux.MADVISE.invokeExact(start, end - start, Linux.MADV_DONTNEED);
+            Linux.MADVISE.invokeExact(address, bytes, advice);
         } catch (Throwable e) {
             throw new IllegalStateException("madvise failed", e);
         }
@@ -84,6 +97,8 @@ final class Memory {
     /** Linked when it is first used. */
     private static final class Linux {
         static final int MADV_DONTNEED = 4;
+        static final int MADV_HUGEPAGE = 14;
+        static final int MADV_NOHUGEPAGE = 15;
         static final MethodHandle MADVISE = link(
                 "madvise",
                 FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));

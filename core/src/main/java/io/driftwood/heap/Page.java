@@ -12,6 +12,7 @@ final class Page {
     final long address;
     final int cellBytes;
     final int capacity;
+    private final @Nullable HugePages source;
     private final long[] taken;
     private int firstWordWithRoom;
 
@@ -38,12 +39,21 @@ final class Page {
     @Nullable
     Page next;
 
-    Page(int number, int cellBytes, int capacity) {
+    /** @param huge where to try for its memory first, if anywhere */
+    Page(int number, int cellBytes, int capacity, @Nullable HugePages huge) {
         this.number = number;
         this.cellBytes = cellBytes;
         this.capacity = capacity;
         this.taken = new long[(capacity + 63) / 64];
-        this.address = Memory.allocate(sizeBytes() + Pages.SLACK_BYTES);
+        long block = huge == null ? HugePages.NONE : huge.take();
+        this.source = block == HugePages.NONE ? null : huge;
+        this.address = source != null ? block : Memory.allocate(sizeBytes() + Pages.SLACK_BYTES);
+    }
+
+    /** @param freer takes its memory if that came from the C allocator */
+    void free(FreedBlocks.Freer freer) {
+        if (source != null) source.free(address);
+        else freer.free(address, sizeBytes());
     }
 
     long sizeBytes() {

@@ -21,9 +21,12 @@ final class Pages {
     static final int SLACK_BYTES = 64;
 
     private static final int CELL_BITS = 12;
-    private static final int PAGE_BYTES = 64 << 10;
+    private static final int PAGE_BYTES = HugePages.BLOCK_BYTES;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final int PAGES_PER_SLICE = 1024;
+    /** A smaller heap stays in the cache anyway, and is not worth the memory that is kept ready. */
+    private static final long MIN_HUGE_BYTES = 16 << 20;
+
     static final long BLANK_ADDRESS = Memory.allocate(ObjectLayout.HEADER_BYTES + SLACK_BYTES);
 
     static {
@@ -109,7 +112,8 @@ final class Pages {
             pages = Arrays.copyOf(pages, 2 * number);
             geometry = Arrays.copyOf(geometry, 2 * number);
         }
-        Page page = new Page(number, cellBytes, small ? PAGE_BYTES / cellBytes : 1);
+        HugePages huge = small && residentBytes >= MIN_HUGE_BYTES ? HugePages.ofProcess() : null;
+        Page page = new Page(number, cellBytes, small ? PAGE_BYTES / cellBytes : 1, huge);
         check(page.address >>> 50 == 0, "addresses fit in 50 bits");
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
@@ -123,7 +127,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        FreedBlocks.free(page.address, page.sizeBytes());
+        page.free(FreedBlocks::free);
     }
 
     private void list(Page page) {
@@ -172,7 +176,7 @@ final class Pages {
         Arrays.fill(withRoom, null);
         residentBytes = 0;
         FreedBlocks.freeAll(freer -> {
-            for (Page page : all) if (page != null) freer.free(page.address, page.sizeBytes());
+            for (Page page : all) if (page != null) page.free(freer);
         });
     }
 }
