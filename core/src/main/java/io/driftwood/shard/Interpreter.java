@@ -16,6 +16,7 @@ import io.driftwood.shard.commit.Commits;
 import io.driftwood.shard.commit.Guards;
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.ClaimedUse;
+import io.driftwood.shard.commit.LikelyLosers;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -330,6 +331,10 @@ final class Interpreter {
         int flags = in.u8();
         if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot);
         walker.walk(slot, in, kind, (flags & PathLayout.PASS_ON) != 0);
+    }
+
+    LikelyLosers likelyLosers() {
+        return commits.likelyLosers;
     }
 
     Tables tables() {

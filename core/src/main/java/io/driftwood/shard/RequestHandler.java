@@ -112,6 +112,9 @@ final class RequestHandler {
 
         int writesWaiting;
 
+        /** A1: what has been left out of those frames in the log, and took credit all the same. */
+        long unloggedBytes;
+
         /** G9: whether any of its frames was a flood, and when the latest was applied. */
         boolean hasFlooded;
 
@@ -346,7 +349,10 @@ final class RequestHandler {
         if (record == null) return false;
         record.i64(id);
         if (hasToken) record.i32(token);
-        record.raw(body.array(), body.position(), body.remaining());
+        int wholeEnd = record.length() + body.remaining();
+        record.raw(body.array(), peekAt(body).skip(WriteMessage.HEAD_BYTES), WriteMessage.HEAD_BYTES);
+        interpreter.likelyLosers().copy(peek, record);
+        client.unloggedBytes += wholeEnd - record.length();
         log.endRecord();
         client.writesWaiting++;
         long nowNs = loop.nanoTime();
@@ -405,7 +411,8 @@ final class RequestHandler {
         collector.noteChange();
         ClientConnection client = clients.get(id);
         if (client == null) return;
-        writeCredit.answered(client.writeShare, Demand.cost(bytes, count), applyingSinceNs);
+        writeCredit.answered(client.writeShare, Demand.cost(bytes + client.unloggedBytes, count), applyingSinceNs);
+        client.unloggedBytes = 0;
         if (remoteCuts < FLOOD_CUTS) return;
         client.hasFlooded = true;
         client.floodedNs = loop.nanoTime();

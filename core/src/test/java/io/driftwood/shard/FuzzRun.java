@@ -19,6 +19,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
@@ -155,7 +156,8 @@ final class FuzzRun implements ShardObserver {
                 assertArrayEquals(
                         expected.body().toArray(), body, () -> HexFormat.of().formatHex(request));
             String in = model.requestKind == null ? "" : model.requestKind + " ";
-            if (outcome == Outcome.OK && model.requestKind != null) count(model.requestKind);
+            Outcome whole = model.requestKind == RequestKind.LIKELY_LOSER ? Outcome.BUSY : Outcome.OK;
+            if (outcome == whole && model.requestKind != null) count(model.requestKind);
             for (Op op : model.completed)
                 counts.merge((outcome == Outcome.OK ? "" : "undone ") + in + op, 1L, Long::sum);
             if (outcome == Outcome.OK && kind == FrameKind.WRITE) noteGarbage();

@@ -6,6 +6,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -118,7 +119,9 @@ final class HostileRequests {
                                 .limit(isWild() ? random.nextInt(3) : 1)
                                 .toArray(),
                         ignoresClaims);
-            default -> CommitWriter.commit(out, ignoresClaims);
+            default ->
+                out.code(isWild() ? RequestKind.LIKELY_LOSER : RequestKind.COMMIT)
+                        .bool(ignoresClaims);
         }
         if (choice > 2) changes(choice > 5);
     }

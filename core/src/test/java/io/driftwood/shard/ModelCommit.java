@@ -86,6 +86,11 @@ final class ModelCommit {
     void run(RequestKind kind, Writer out) {
         switch (kind) {
             case COMMIT -> state.transactions.end(changes(() -> {}), true);
+            case LIKELY_LOSER -> {
+                in.bool();
+                guards();
+                require(false, Outcome.BUSY);
+            }
             case PREPARE -> prepare(in.i64());
             case DECIDE -> decide(in.i64());
             case ABORT -> {

@@ -26,7 +26,13 @@ public enum RequestKind implements Coded {
      * size class (X1). It grants the least or is refused, and goes on towards the most while the shard can spare them.
      * Each part of its results is a {@link RefWord}.
      */
-    LEASE_REFS(68);
+    LEASE_REFS(68),
+
+    /**
+     * {@code ignoresClaims:bool guard... ->}. What a leader logs in place of a COMMIT that it expects to lose. It ends as that would
+     * have if a guard fails, and is BUSY if none does. Programs have no use for it.
+     */
+    LIKELY_LOSER(69);
 
     private static final Codes<RequestKind> CODES = Codes.of(RequestKind.class);
 
@@ -45,7 +51,7 @@ public enum RequestKind implements Coded {
     /** Moves from just after the kind to the first of the request's changes, or to its end if it has none. */
     public void skipHead(Reader request) {
         switch (this) {
-            case COMMIT -> request.skip(1);
+            case COMMIT, LIKELY_LOSER -> request.skip(1);
             case PREPARE -> request.skip(Long.BYTES + 2 * Short.BYTES + 1);
             case DECIDE -> {
                 request.skip(Long.BYTES);

@@ -48,6 +48,8 @@ public final class Commits {
     private final Puts puts;
     private final EffectWriter writer;
 
+    public final LikelyLosers likelyLosers = new LikelyLosers();
+
     public Commits(ShardParts parts, Outbox outbox, TransactionHome home, TransactionParticipant participant) {
         this.heap = parts.heap();
         this.mutator = parts.mutator();
@@ -68,6 +70,7 @@ public final class Commits {
         try {
             return switch (kind) {
                 case COMMIT -> commit(in, program);
+                case LIKELY_LOSER -> judgeLikelyLoser(in, program);
                 case PREPARE -> prepare(new TransactionId(program, in.i64()), in);
                 case DECIDE -> decide(new TransactionId(program, in.i64()), in);
                 case ABORT -> abort(new TransactionId(program, in.i64()), in);
@@ -80,8 +83,27 @@ public final class Commits {
     }
 
     private boolean commit(Reader in, int program) {
-        if (!checkAtHome(in, program)) return false;
+        if (!checkAtHome(in, program)) {
+            likelyLosers.conflicted();
+            return false;
+        }
+        likelyLosers.committed();
         applyAtHome(in.array());
+        return true;
+    }
+
+    private boolean judgeLikelyLoser(Reader in, int program) {
+        RequestKind.LIKELY_LOSER.skipHead(in);
+        if (guardsHold(in, program)) {
+            likelyLosers.guessedWrong();
+            throw new RequestFailure(Outcome.BUSY);
+        }
+        likelyLosers.conflicted();
+        return false;
+    }
+
+    private boolean guardsHold(Reader in, int program) {
+        while (isGuardNext(in)) if (!guards.holds(Op.read(in), in, program)) return false;
         return true;
     }
 
@@ -109,7 +131,7 @@ public final class Commits {
 
     private boolean checkAtHome(Reader in, int program) {
         boolean ignoresClaims = in.bool();
-        while (isGuardNext(in)) if (!guards.holds(Op.read(in), in, program)) return false;
+        if (!guardsHold(in, program)) return false;
         if (in.hasMore()) mutator.checkWritable();
         if (!edits.check(in, program, ignoresClaims, null)) return false;
         checkPutsAndRoom(in, true);

@@ -159,7 +159,7 @@ final class HostileProgram implements Actor {
 
     private static String signature(RequestKind kind) {
         return switch (kind) {
-            case COMMIT -> "z";
+            case COMMIT, LIKELY_LOSER -> "z";
             case PREPARE -> "nhhz";
             case DECIDE -> "nPz";
             case ABORT -> "n";
