@@ -6,6 +6,7 @@ import io.driftwood.node.HostProcess;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
+import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.HostWarning;
@@ -48,6 +49,7 @@ final class ServerLife {
         expiry = new CertificateExpiry(settings.credentials().expiries(), Instant.now());
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
                 .limitConnections(maxConnections());
+        JvmTuning.relieve(loop);
         try {
             disk = FileDisk.open(settings.data(), loop);
         } catch (RuntimeException e) {

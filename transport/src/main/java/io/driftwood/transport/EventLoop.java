@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -167,6 +168,16 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
+    /**
+     * Before {@link #start}: while it is busy, a {@link SendThread} makes its writes.
+     *
+     * @param duplicator gives a new descriptor for the same socket, or -1
+     */
+    public EventLoop sendAside(IntUnaryOperator duplicator) {
+        sockets.sender = new SendThread(duplicator, this::wake);
+        return this;
+    }
+
     /** Before {@link #start}: who to tell the time, on the loop. That must itself take next to none. */
     public EventLoop afterEachTurn(LongConsumer task) {
         afterTurn = task;
@@ -260,7 +271,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     @Override
     public void sendNow() {
-        sockets.endTurn();
+        sockets.endTurn(turnBeganNs);
         hasSent = true;
     }
 
@@ -393,7 +404,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private void takeInput(boolean hurry) {
         if (!hurry) rest();
-        if (hurry || !isWorthPolling.getAsBoolean() || !spinner.spinUntil(poll)) {
+        if (hurry || !findsInputAwake()) {
             long sleepNs = hurry ? 0 : sleepNs();
             io.run(Math.max(0, sleepNs));
         }
@@ -407,9 +418,19 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         reap.run();
     }
 
+    private boolean findsInputAwake() {
+        SendThread sender = sockets.sender;
+        if (sender != null && sender.hasAny()) {
+            if (poll()) return true;
+            // It has nothing better to do, and the other thread may be waiting for a core.
+            sender.takeBack();
+        }
+        return isWorthPolling.getAsBoolean() && spinner.spinUntil(poll);
+    }
+
     private boolean endTurn() {
         boolean more = Objects.requireNonNull(actor).endTurn();
-        if (!hasSent) sockets.endTurn();
+        if (!hasSent) sockets.endTurn(turnBeganNs);
         hasSent = false;
         context.deferred.doSlice(turnBeganNs);
         long endNs = System.nanoTime();

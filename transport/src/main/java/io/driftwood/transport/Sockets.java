@@ -13,6 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Sockets {
     static final long SWEEP_NS = 250_000_000;
     static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
+    /** After a shorter turn the loop has time to spare, and its own writes leave sooner than another thread's would. */
+    private static final long MIN_TURN_TO_LEND_NS = 100_000;
+
     private static final int CONNECT_TIMEOUT_MS = 900;
     private static final int CROWDED_SWEEPS = 4;
 
@@ -29,6 +33,16 @@ final class Sockets {
     final Admission admission;
     final ConnectionDeduper deduper;
     final Set<TcpConnection> connections = new HashSet<>();
+
+    @Nullable
+    SendThread sender;
+
+    /** Whether this turn's writes go to that thread. */
+    boolean isLending;
+
+    /** The links that could not write in the last turn, because that thread was in the middle of their last write. */
+    private final ArrayDeque<SocketLink> heldUp = new ArrayDeque<>();
+
     private final IoEventLoop io;
 
     /** The listening socket, while it accepts nothing for want of room. */
@@ -118,7 +132,9 @@ final class Sockets {
     }
 
     /** One write for each link. A link that asks again meanwhile waits for the next turn. */
-    void endTurn() {
+    void endTurn(long turnBeganNs) {
+        if (sender != null) sender.takeBack();
+        while (!heldUp.isEmpty()) heldUp.remove().needsAttention();
         context.reads.newTurn();
         if (paused != null && mayResume()) {
             paused.config().setAutoRead(true);
@@ -126,8 +142,16 @@ final class Sockets {
         }
         if (context.dueLinks.isEmpty()) return;
         context.writingNs = System.nanoTime();
+        // To wake the thread costs as much as one write.
+        isLending = context.dueLinks.size() > 1 && context.writingNs - turnBeganNs >= MIN_TURN_TO_LEND_NS;
         for (int left = context.dueLinks.size(); left > 0; left--)
             context.dueLinks.remove().endTurn();
+        if (sender != null) sender.wake();
+    }
+
+    /** The link tries again in the next turn, which the sending thread brings about if nothing else does. */
+    void waitForSender(SocketLink link) {
+        heldUp.add(link);
     }
 
     void sweep() {
@@ -136,6 +160,7 @@ final class Sockets {
     }
 
     void close() {
+        if (sender != null) sender.close();
         for (TcpConnection connection : connections.toArray(new TcpConnection[0])) connection.close();
         context.close();
     }

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Locale;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -41,6 +42,9 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** For TLS handshakes, and for the side that accepted, which closes only to free memory. */
     private static final int LONG_PATIENCE_SWEEPS = 40;
 
+    /** More than this would seldom fit in the socket. */
+    private static final int MAX_LENT_BYTES = 512 << 10;
+
     private static final byte[] EMPTY = {};
 
     private final SocketContext context;
@@ -56,6 +60,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private @Nullable InetSocketAddress callerAddress;
 
     private @Nullable SocketLink link;
+    private @Nullable LentWrite lentWrite;
     private boolean closed;
     private long heardNs;
     private long sentNs;
@@ -252,10 +257,14 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void write(SendBuffer sendBuffer) {
+        if (lentWrite != null && !lentWrite.takeBack()) {
+            sockets.waitForSender(Objects.requireNonNull(link));
+            return;
+        }
         boolean hasFrames = sendBuffer.bytes() > 0;
         if (owesAnswer && !hasFrames) sendBuffer.add(EMPTY, 0, 0);
         owesAnswer = false;
-        int written = sendBuffer.writeTo(channel);
+        int written = writeOrLend(sendBuffer);
         sendBuffer.setUnwrittenBytes(unwrittenBytes());
         if (written > 0) {
             sentNs = context.writingNs;
@@ -265,12 +274,24 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (hasFrames && context.writingNs - heardNs >= QUIET_NS) awaitsAnswer = true;
     }
 
+    private int writeOrLend(SendBuffer sendBuffer) {
+        SendThread sender = sockets.sender;
+        boolean suits = sockets.isLending && sendBuffer.bytes() > 0 && sendBuffer.bytes() <= MAX_LENT_BYTES;
+        if (sender == null || !suits || closed || unwrittenBytes() > 0) return sendBuffer.writeTo(channel);
+        if (lentWrite == null) lentWrite = sender.attach(channel);
+        if (lentWrite == null) return sendBuffer.writeTo(channel);
+        lentWrite.gather();
+        int written = sendBuffer.writeTo(channel);
+        sender.lend(lentWrite);
+        return written;
+    }
+
     @Override
     public int unwrittenBytes() {
         long bytes = channel.isWritable()
                 ? Sockets.WATER_MARK.high() + 1 - channel.bytesBeforeUnwritable()
                 : Sockets.WATER_MARK.low() + channel.bytesBeforeWritable();
-        return channel.isActive() ? (int) bytes : 0;
+        return channel.isActive() ? (int) bytes + (lentWrite == null ? 0 : lentWrite.lentBytes()) : 0;
     }
 
     @Override
@@ -348,6 +369,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         endHandshake();
         decoder.close();
         if (link != null) sockets.admission.closed();
+        if (lentWrite != null) Objects.requireNonNull(sockets.sender).detach(lentWrite);
         channel.close();
         context.callers.remove(callerName, callerAddress);
         SocketLink ended = link;

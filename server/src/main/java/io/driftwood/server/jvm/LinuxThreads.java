@@ -45,7 +45,7 @@ final class LinuxThreads {
         syscall = link("syscall", attributes, Linker.Option.firstVariadicArg(1));
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }

@@ -29,6 +29,8 @@ final class ThreadPriorities {
     private static final Map<String, Long> SLICES_NS = Map.of(
             "disk-log",
             MIN_SLICE_NS,
+            "driftwood-send",
+            MIN_SLICE_NS,
             KEEPER,
             MIN_SLICE_NS,
             LOOP,
