@@ -184,7 +184,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [tester-raft-5](tester-raft-5.md) | a log and its end record that had both lost their tails counted as a witness | fixed |
 | [tester-record-7](tester-record-7.md) | a program that expired, joined again and later exited still lost the messages that it had kept | fixed |
 | [tester-record-8](tester-record-8.md) | after an expiry, a channel's only consumer got later messages while an earlier one was held back | fixed |
-| [tester-record-9](tester-record-9.md) | every named collection stops while the roots' shard is out of reach | **open** |
+| [tester-record-9](tester-record-9.md) | every named collection stops while the roots' shard is out of reach | fixed |
 | [tester-shard-1](tester-shard-1.md) | a write that waited for one locked object held up transactions on all that it named | fixed |
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |

@@ -39,13 +39,30 @@ public final class AsyncScope {
 
     private final long sharedDeadlineNs;
 
+    /** Null unless its writes are parts of one call on a structure that was opened by name. */
+    private final @Nullable NamedWrite under;
+
     AsyncScope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
+        this(owner, timeoutNs, sharesDeadline, sharesDeadline ? owner.engine.deadline(timeoutNs) : 0, null);
+    }
+
+    private AsyncScope(
+            HandleOwner owner,
+            long timeoutNs,
+            boolean sharesDeadline,
+            long sharedDeadlineNs,
+            @Nullable NamedWrite under) {
         this.owner = owner;
         this.engine = owner.engine;
         this.program = engine.program;
         this.timeoutNs = timeoutNs;
         this.sharesDeadline = sharesDeadline;
-        this.sharedDeadlineNs = sharesDeadline ? engine.deadline(timeoutNs) : 0;
+        this.sharedDeadlineNs = sharedDeadlineNs;
+        this.under = under;
+    }
+
+    AsyncScope under(NamedWrite call) {
+        return new AsyncScope(owner, timeoutNs, sharesDeadline, sharedDeadlineNs, call);
     }
 
     long timeoutNs() {
@@ -178,7 +195,7 @@ public final class AsyncScope {
 
     public CompletableFuture<Void> checkRoot(NamedRoot root) {
         owner.checkOpen();
-        return new RootChecks(owner, List.of(root)).check(engine.deadline(timeoutNs()));
+        return new RootChecks(owner, root.alone).check(engine.deadline(timeoutNs()));
     }
 
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
@@ -350,11 +367,13 @@ public final class AsyncScope {
 
     <T> TransactionRunner<T> runner(boolean retries) {
         owner.checkOpen();
-        return new TransactionRunner<>(owner, timeoutNs(), retries);
+        TransactionRunner<T> runner = new TransactionRunner<>(owner, timeoutNs(), retries);
+        if (under != null) runner.partOf(under);
+        return runner;
     }
 
     Batch batch(Place place) {
-        ClientCall call = new ClientCall(owner.forNext(), timeoutNs, 320);
+        ClientCall call = new ClientCall(owner.forNext(), timeoutNs, 320).partOf(under);
         if (sharesDeadline) call.endBy(sharedDeadlineNs);
         return new Batch(call, place);
     }
@@ -364,7 +383,7 @@ public final class AsyncScope {
     }
 
     private ClientCall call() {
-        return new ClientCall(owner.forNext(), timeoutNs(), 32);
+        return new ClientCall(owner.forNext(), timeoutNs(), 32).partOf(under);
     }
 
     private ClientCall onRoot(Op op, String name) {

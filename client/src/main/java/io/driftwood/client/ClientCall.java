@@ -25,6 +25,7 @@ class ClientCall extends Request implements Runnable {
     private final long timeoutNs;
     private long dueNs;
     private boolean isDueFixed;
+    private @Nullable NamedWrite under;
     private @Nullable CallFuture<?> promise;
     private @Nullable Result<?> firstResult;
     private @Nullable Result<?> lastResult;
@@ -53,6 +54,11 @@ class ClientCall extends Request implements Runnable {
     final void endBy(long deadlineNs) {
         dueNs = deadlineNs;
         isDueFixed = true;
+    }
+
+    final ClientCall partOf(@Nullable NamedWrite call) {
+        under = call;
+        return this;
     }
 
     final ClientCall begin(Op op) {
@@ -146,6 +152,7 @@ class ClientCall extends Request implements Runnable {
         if (promise != null) throw new IllegalStateException("the batch has been sent already");
         // Such a handle would be sent as null.
         if (mentions != null) throw new BadArgumentException("this object's transaction or batch has not committed");
+        if (under != null && under.isGuarded() && writes()) guardBy(under.root.delegation, under.promisedThrough);
         if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
         owner.checkOpen();
         promise = outcome;
@@ -167,6 +174,7 @@ class ClientCall extends Request implements Runnable {
     @Override
     protected void onReply(Reader in) {
         for (Result<?> result = firstResult; result != null; result = result.next) result.decode(in);
+        if (under != null && writes()) under.mayHaveWritten = true;
         answered = true;
         owner.answered();
         if (lastResult != null) lastResult.keepPromise();

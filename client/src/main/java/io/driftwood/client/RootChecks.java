@@ -2,12 +2,10 @@ package io.driftwood.client;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
-import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.routing.Where;
-import io.driftwood.client.internal.rpc.Request;
-import io.driftwood.wire.Op;
-import io.driftwood.wire.Reader;
-import io.driftwood.wire.Utf8;
+import io.driftwood.client.internal.rpc.Delegation;
+import io.driftwood.client.internal.rpc.RootDelegations;
+import io.driftwood.client.internal.transactions.Access;
+import io.driftwood.client.internal.transactions.ChangeSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * B9. A call on a structure that was opened by name succeeds only if the name still points to that <em>after</em> the call has taken
- * effect. A check before it would leave a gap, in which the root could go, and whoever removed it could take what it had.
+ * effect. A check before it would leave a gap, in which the root could go, and whoever removed it could take what it had. As a rule
+ * the program can tell without asking: see {@link io.driftwood.client.internal.rpc.RootDelegations}.
  */
 final class RootChecks {
     /** A refusal may come at once, if the client is overloaded. */
@@ -25,30 +24,52 @@ final class RootChecks {
 
     private final HandleOwner owner;
     private final Engine engine;
-    private final List<NamedRoot> roots;
+    private final List<Delegation> roots;
 
     /** @param owner it may close meanwhile, since a check holds nothing */
-    RootChecks(HandleOwner owner, List<NamedRoot> roots) {
+    RootChecks(HandleOwner owner, List<Delegation> roots) {
         this.owner = owner;
         this.engine = owner.engine;
         this.roots = roots;
     }
 
+    /** Whether they were still there when every call that has been answered so far took effect. If not, only {@link #check} can tell. */
+    boolean arePromised() {
+        return engine.program.delegations.arePromised(roots);
+    }
+
     /** After a read, or before a write. Whatever it fails with, nothing has been changed. */
     CallFuture<Void> check(long deadlineNs) {
         CallFuture<Void> promise = new CallFuture<>();
-        Check check = new Check(promise);
-        engine.start(() -> engine.program.submit(check, deadlineNs), promise);
+        if (arePromised()) promise.complete(null);
+        else engine.start(() -> engine.program.delegations.check(roots, deadlineNs, owner.trace, promise), promise);
         return promise;
+    }
+
+    /** D4: a program that has been idle, and writes without reading, has had no reply to tell it of a recall. Any shard can. */
+    void guard(ChangeSet changes) {
+        for (Access write : changes.writes()) {
+            if (!write.isOnFields()) continue;
+            for (Delegation root : roots) {
+                long since = engine.program.delegations.promisedThrough(root);
+                if (since != RootDelegations.NONE)
+                    changes.reads().add(new Access.ExpectDelegated(write.object(), root.key, since));
+            }
+            return;
+        }
     }
 
     /** After a write. It has run, so this is never refused: it is unknown until the roots' shard answers. */
     <T extends @Nullable Object> CallFuture<T> confirm(@Nullable T value, long deadlineNs) {
         CallFuture<T> promise = new CallFuture<>();
+        if (arePromised()) {
+            promise.complete(value);
+            return promise;
+        }
         Runnable ifLate = () -> {
             if (engine.deadline(RETRY_NS) - deadlineNs >= 0)
-                promise.overdue(
-                        "a write has been made, but it is not yet known whether " + what() + " was still there");
+                promise.overdue("a write has been made, but it is not yet known whether " + Delegation.describe(roots)
+                        + " was still there");
         };
         askUntilAnswered(deadlineNs, ifLate, failure -> settle(promise, value, failure));
         return promise;
@@ -102,37 +123,5 @@ final class RootChecks {
     /** If the program ends first, the work runs at once, and its check says so. */
     private void later(long delayNs, Runnable work) {
         engine.afterUnrefused(delayNs).whenDone((none, ended) -> work.run());
-    }
-
-    private String what() {
-        return "the collection '"
-                + String.join("' or '", roots.stream().map(NamedRoot::name).toList()) + "'";
-    }
-
-    private final class Check extends Request {
-        private final CallFuture<Void> promise;
-
-        Check(CallFuture<Void> promise) {
-            super(32);
-            this.promise = promise;
-            where(Where.ROOTS);
-            traceBy(owner.trace);
-            for (NamedRoot root : roots) {
-                op(Op.EXPECT_ROOT);
-                ops.bytes(Utf8.encode(root.name(), BadArgumentException::new)).i64(root.id());
-            }
-        }
-
-        @Override
-        protected void onReply(Reader in) {
-            promise.done(null);
-        }
-
-        @Override
-        protected void onFailure(CallFailure failure) {
-            if (failure.kind() != CallFailure.Kind.CONFLICT) promise.failed(failure);
-            else
-                promise.fail(new ClosedException(what() + " has been deleted: its root no longer points to it", false));
-        }
     }
 }

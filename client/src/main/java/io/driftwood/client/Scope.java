@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,13 @@ public final class Scope implements AutoCloseable {
     }
 
     private Scope(HandleOwner owner, long timeoutNs, boolean sharesDeadline) {
+        this(owner, new AsyncScope(owner, timeoutNs, sharesDeadline));
+    }
+
+    private Scope(HandleOwner owner, AsyncScope async) {
         this.owner = owner;
         this.engine = owner.engine;
-        this.async = new AsyncScope(owner, timeoutNs, sharesDeadline);
+        this.async = async;
     }
 
     /** The same calls, as futures. */
@@ -73,26 +76,55 @@ public final class Scope implements AutoCloseable {
         return async.sharesDeadline ? this : new Scope(owner, async.timeoutNs(), true);
     }
 
-    /** For a data structure that has just been read. Throws {@link ClosedException} unless the root still points to it. */
+    /**
+     * For a data structure that has just been opened by name. It asks the cluster to promise that this program will hear before the root
+     * changes, so that checks need not ask. Should that fail, they ask, and try for a promise again.
+     */
+    public void relyOn(NamedRoot root) {
+        engine.checkMayBlock();
+        CallFuture<Void> asked = new CallFuture<>();
+        long deadlineNs = engine.deadline(async.timeoutNs());
+        engine.start(
+                () -> engine.program.delegations.renew(root.delegation, deadlineNs, () -> asked.done(null)), asked);
+        engine.await(asked);
+    }
+
+    /** For a data structure that has just been read. Throws {@link ClosedException} unless the root still pointed to it. */
     public void checkRoot(NamedRoot root) {
         engine.checkMayBlock();
         engine.await(async.checkRoot(root));
     }
 
     /**
-     * For a write to a data structure: checks its root before, and again after. If the root goes in between, the {@link
-     * ClosedException} says that the write may have taken effect. If it can't be checked in time, the outcome is unknown.
+     * For a write to a data structure, which must be made in the scope that it is given. It does nothing if the root has gone, and the root
+     * is checked again after it. If the root goes in between, the {@link ClosedException} says that the write may have taken effect. If it
+     * can't be checked in time, the outcome is unknown.
      */
-    public <T extends @Nullable Object> T writeUnder(NamedRoot root, Supplier<T> write) {
-        checkRoot(root);
-        RootChecks checks = new RootChecks(owner, List.of(root));
+    public <T extends @Nullable Object> T writeUnder(NamedRoot root, Function<Scope, T> write) {
+        engine.checkMayBlock();
+        NamedWrite call = new NamedWrite(owner, root);
+        if (!call.isGuarded()) checkRoot(root);
         T value;
         try {
-            value = write.get();
-        } catch (OutcomeUnknownException unknown) {
-            throw checks.confirmLater(unknown);
+            value = write.apply(new Scope(owner, async.under(call)));
+        } catch (RuntimeException failure) {
+            CompletableFuture<T> told = call.ended(null, failure, engine.deadline(async.timeoutNs()));
+            Throwable verdict = engine.await(told.handle((none, thrown) -> thrown));
+            throw verdict != failure && verdict instanceof DriftwoodException ours ? ours.inThisThread() : failure;
         }
-        return engine.await(checks.confirm(value, engine.deadline(deadline().toNanos())));
+        return engine.await(call.ended(value, null, engine.deadline(async.timeoutNs())));
+    }
+
+    /** The same for a write that gives a future. */
+    public <T extends @Nullable Object> CompletableFuture<T> writeUnderAsync(
+            NamedRoot root, Function<Scope, CompletableFuture<T>> write) {
+        NamedWrite call = new NamedWrite(owner, root);
+        Scope under = new Scope(owner, async.under(call));
+        CompletableFuture<T> written =
+                call.isGuarded() ? write.apply(under) : async.checkRoot(root).thenCompose(none -> write.apply(under));
+        return written.handle((value, failure) -> failure)
+                .thenCompose(failure -> call.<T>ended(
+                        failure == null ? written.join() : null, failure, engine.deadline(async.timeoutNs())));
     }
 
     /** Begins an atomic batch. It runs where the objects that it works on are, or anywhere if it only allocates. */

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.client.internal.rpc.Delegation;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.NewObjects;
@@ -42,7 +43,7 @@ public final class Transaction {
     private final Workspace workspace;
 
     private Map<Object, Deferred> deferred = Map.of();
-    private List<NamedRoot> dependsOn = List.of();
+    private List<Delegation> dependsOn = List.of();
     private TransactionLeases.@Nullable OfAttempt received;
     /** Null until a collection needs it. */
     private @Nullable CallLock calls;
@@ -471,7 +472,7 @@ public final class Transaction {
     public synchronized void dependOn(NamedRoot root) {
         checkRunning();
         if (dependsOn.isEmpty()) dependsOn = new ArrayList<>(2);
-        if (!dependsOn.contains(root)) dependsOn.add(root);
+        if (!dependsOn.contains(root.delegation)) dependsOn.add(root.delegation);
     }
 
     /** Once it has ended. Null if it depends on no root. */
@@ -579,8 +580,7 @@ public final class Transaction {
 
     /** B9. It may be deleting what it has used, which a check afterwards would hold against it. But it commits on the roots' shard. */
     private void expectRoots() {
-        for (NamedRoot root : dependsOn)
-            readings.guards.add(new Access.ExpectRoot(Utf8.encode(root.name(), BadArgumentException::new), root.id()));
+        for (Delegation root : dependsOn) readings.guards.add(new Access.ExpectRoot(root.utf8, root.object));
     }
 
     /** Once it has ended. */

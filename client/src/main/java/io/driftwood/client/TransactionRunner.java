@@ -44,6 +44,9 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** Null until an attempt has lost a conflict. */
     private @Nullable Contender contender;
 
+    /** B9: every attempt depends on it. */
+    private @Nullable NamedRoot under;
+
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
         this.engine = scope.engine;
@@ -52,6 +55,11 @@ final class TransactionRunner<T extends @Nullable Object> {
         this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
         this.retries = retries;
         seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
+    }
+
+    void partOf(NamedWrite call) {
+        under = call.root;
+        call.mayHaveWritten = true;
     }
 
     /** The transaction's own time, which stands still while it waits for its first message. */
@@ -186,6 +194,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         isFirstAttempt = false;
         try {
             scope.checkOpen();
+            if (under != null) attempt.tx.dependOn(under);
             var unused = body.apply(attempt.tx).whenComplete(attempt::bodyEnded);
         } catch (Throwable thrown) {
             attempt.bodyEnded(null, thrown);
@@ -257,6 +266,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 commit(changes).whenDone((none, failure) -> then.accept(failure));
                 return;
             }
+            roots.guard(changes);
             roots.check(deadlineNs()).whenDone((none, gone) -> {
                 if (gone != null) then.accept(gone);
                 else commit(changes).whenDone((nothing, failure) -> confirm(roots, failure, then));
@@ -264,7 +274,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private void confirm(RootChecks roots, @Nullable Throwable failure, Consumer<@Nullable Throwable> then) {
-            if (tx.changesRoots()) then.accept(failure);
+            if (failure instanceof ConflictException)
+                roots.check(deadlineNs()).whenDone((none, gone) -> then.accept(gone != null ? gone : failure));
+            else if (tx.changesRoots()) then.accept(failure);
             else if (failure == null)
                 roots.<Void>confirm(null, deadlineNs()).whenDone((none, doubt) -> then.accept(doubt));
             else

@@ -68,6 +68,7 @@ final class FoundingState {
     /** The usual exchanges do the rest. But a shard that the new cluster lacks would never answer. */
     private static void settle(ShardState state, IntPredicate exists) {
         state.peers.forgetAll();
+        state.roots.delegated.forgetAll();
         state.outgoing.callOffAll(exists);
         for (Outbox.Queue queue : state.outbox.queues())
             if (!exists.test(queue.destination)) state.outbox.drop(queue.destination, queue.end());

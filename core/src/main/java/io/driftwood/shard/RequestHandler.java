@@ -195,6 +195,7 @@ final class RequestHandler {
         if (!toWrite) header.granting(readCredit.grant(client.readShare), readCredit.bottleneck());
         else if (isHeldBack(client)) header.granting(1, Bottleneck.COLLECTOR);
         else header.granting(writeCredit.grant(client.writeShare), writeCredit.bottleneck());
+        header.knowing(state.roots.delegated.recalls());
         header.stamp(frame);
         to.send(frame);
     }

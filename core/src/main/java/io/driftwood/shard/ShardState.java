@@ -90,6 +90,7 @@ final class ShardState implements RootProvider {
         mutator.setLimit(limitBytes);
         sessions.quota.beginEntry(limitBytes, clockMs);
         claims.expire(clockMs);
+        roots.delegated.beginEntry(clockMs);
         channels.endLeasesDueBy(clockMs);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
@@ -148,6 +149,7 @@ final class ShardState implements RootProvider {
         incoming.write(out.next());
         sessions.write(out);
         peers.write(out.next());
+        roots.delegated.write(out.next());
         founding.write(out.next());
         locks.write(out.next());
         claims.write(out.next());
@@ -168,6 +170,7 @@ final class ShardState implements RootProvider {
         incoming.read(in);
         sessions.read(in);
         peers.read(in);
+        roots.delegated.read(in);
         founding.read(in);
         locks.read(in);
         claims.read(in);

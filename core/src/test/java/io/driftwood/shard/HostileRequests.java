@@ -82,6 +82,7 @@ final class HostileRequests {
         sized = 0;
         isBatch = kind == FrameKind.WRITE ? random.nextInt(8) >= commitShare : !isWild();
         if (isBatch) batch(kind);
+        else if (random.nextInt(8) == 0) delegation();
         else transaction();
         byte[] request = out.toArray();
         if (request.length == 0 || !isWild()) return request;
@@ -102,6 +103,26 @@ final class HostileRequests {
         while (allocated < named && !isWild()) add(Op.ALLOCATE);
         // A failure at the very end has the most to take back.
         if (random.nextInt(5) == 0) out.code(Op.REDEEM_TICKET).i64(-1);
+    }
+
+    private String someRoot() {
+        List<String> names = List.copyOf(model.state.roots.keySet());
+        return names.isEmpty() || isWild() ? "none" : names.get(random.nextInt(names.size()));
+    }
+
+    private void delegation() {
+        String name = someRoot();
+        long object = isWild() ? anyRef() : model.state.roots.getOrDefault(name, Refs.NULL);
+        switch (random.nextInt(8)) {
+            case 0 ->
+                out.code(RequestKind.DELEGATE_ROOT).string(name).i64(object).i64(number(3));
+            case 1 -> out.code(RequestKind.NOTE_RECALLS).i64(number(6)).longs(new long[] {ShardModel.keyOf(name)});
+            case 2, 3, 4 -> out.code(RequestKind.BEGIN_RECALL).string(name).u16(number(3000));
+            default ->
+                out.code(RequestKind.END_RECALL)
+                        .string(name)
+                        .i64(isWild() ? number(4) : model.state.delegations.recallOf(name));
+        }
     }
 
     private void transaction() {
@@ -240,6 +261,7 @@ final class HostileRequests {
             case GET_MOVE -> () -> out.i64(number(12));
             case EXPECT_IMAGE -> this::expectImage;
             case EXPECT_ROOT -> () -> rootName().i64(expected());
+            case EXPECT_DELEGATED -> () -> out.i64(ShardModel.keyOf(someRoot())).i64(number(6));
             case GET_ENTRY -> this::getEntry;
             case EXPECT_ENTRY -> () -> entry().i64(expected());
             case EXPECT_ENTRY_FITS ->

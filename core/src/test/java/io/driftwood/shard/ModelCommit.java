@@ -39,6 +39,7 @@ final class ModelCommit {
             Op.EXPECT_TYPE,
             Op.EXPECT_ENTRY,
             Op.EXPECT_ROOT,
+            Op.EXPECT_DELEGATED,
             Op.EXPECT_LEASE);
     static final Set<Op> EDITS = EnumSet.of(
             Op.SET_REF,
@@ -98,7 +99,16 @@ final class ModelCommit {
                 require(!in.hasMore());
             }
             case LEASE_REFS -> lease(in.u8(), in.u16(), in.u16(), out);
+            case DELEGATE_ROOT -> state.delegations.delegate(state, model.rootName(), in.i64(), last(in.i64()), out);
+            case BEGIN_RECALL -> state.delegations.beginRecall(state, model.rootName(), last(in.u16()), out);
+            case NOTE_RECALLS -> out.bool(state.delegations.note(in.i64(), last(in.longs())));
+            case END_RECALL -> state.delegations.endRecall(model.rootName(), last(in.i64()));
         }
+    }
+
+    private <T> T last(T operand) {
+        require(!in.hasMore());
+        return operand;
     }
 
     private void lease(int sizeClass, int least, int most, Writer out) {
@@ -195,7 +205,7 @@ final class ModelCommit {
             Op op = Op.read(in);
             Reader operands = ahead();
             model.perform(op, false);
-            if (op == Op.EXPECT_LEASE || op == Op.EXPECT_TYPE || !prepares) continue;
+            if (op == Op.EXPECT_LEASE || op == Op.EXPECT_TYPE || op == Op.EXPECT_DELEGATED || !prepares) continue;
             long read = op == Op.EXPECT_ROOT ? Refs.claimOnRoot(operands.bytes()) : operands.i64();
             if (op == Op.EXPECT_ENTRY || (op == Op.EXPECT_LONG && ModelTable.isTable(state.get(read)))) {
                 parts.add(
@@ -257,8 +267,9 @@ final class ModelCommit {
         }
         endObject();
         roots.forEach((name, ref) -> {
-            if (!ref.equals(state.roots.getOrDefault(name, Refs.NULL)))
-                state.transactions.requireUnread(ShardModel.keyOf(name));
+            if (ref.equals(state.roots.getOrDefault(name, Refs.NULL))) return;
+            state.transactions.requireUnread(ShardModel.keyOf(name));
+            state.delegations.checkRecalled(name);
         });
     }
 

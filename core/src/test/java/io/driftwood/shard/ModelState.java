@@ -35,6 +35,7 @@ final class ModelState {
 
     final TreeMap<Long, ModelObject> objects = new TreeMap<>();
     final TreeMap<String, Long> roots = new TreeMap<>();
+    final ModelDelegations delegations = new ModelDelegations();
     final TreeMap<Long, Pins.Ticket> tickets = new TreeMap<>();
     final ModelChannels channels = new ModelChannels(this);
 
@@ -83,6 +84,7 @@ final class ModelState {
         var copy = new ModelState(limitBytes, slots);
         copy.objects.putAll(objects);
         copy.roots.putAll(roots);
+        delegations.copyTo(copy.delegations);
         copy.tickets.putAll(tickets);
         copy.claims.putAll(claims);
         copy.channels.copyFrom(channels);

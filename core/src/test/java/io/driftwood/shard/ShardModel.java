@@ -135,6 +135,7 @@ final class ShardModel {
             case GET_MOVE -> out.code(state.outcomeOf(in.i64()));
             case EXPECT_IMAGE -> expectImage(state.get(withoutAdds(readable(target()))), ModelObject.read(in));
             case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
+            case EXPECT_DELEGATED -> state.delegations.expectUnrecalled(in.i64(), in.i64());
             case GET_ENTRY -> getEntry(readableByKey(target()));
             case EXPECT_ENTRY -> expect(entry(readableByKey(target()), false).value() == target());
             case EXPECT_ENTRY_FITS ->
@@ -495,6 +496,7 @@ final class ShardModel {
         boolean matches = op != Op.CAS_ROOT || target() == old;
         long value = value(in.i64());
         if (matches && value != old) state.transactions.requireUnread(keyOf(name));
+        if (matches && value != old) state.delegations.checkRecalled(name);
         if (matches && value == Refs.NULL) state.roots.remove(name);
         else if (matches) state.roots.put(name, value);
         return op == Op.SET_ROOT ? out : out.i64(old);

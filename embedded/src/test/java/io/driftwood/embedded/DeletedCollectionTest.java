@@ -27,6 +27,7 @@ import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -207,6 +208,39 @@ class DeletedCollectionTest {
             (scope, map) -> map.put(scope, "A1", new Crate(2)),
             (scope, map) -> scope.update(tx -> map.put(tx, "A1", new Crate(2))));
 
+    /** A root that has been recalled is not delegated again before the deadline of the call that recalled it. So every call asks. */
+    private static void removeAndPutBack(Driftwood heap, String name) {
+        try (Scope scope = heap.scope(Duration.ofMinutes(1))) {
+            scope.setRoot(name, scope.replaceRoot(name, null));
+        }
+    }
+
+    @Test
+    void aWriteThatIsAnsweredBeforeTheRemovalIsFoundByTheRemover(Driftwood heap, Driftwood other) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        Schema theirSchema = Schema.declare(other, Crate.class);
+        for (var write : WRITES) {
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                    TypedScope theirs = theirSchema.in(other.scope(PATIENCE));
+                    var map = HeapMap.open(schema, "answered", String.class, Crate.class);
+                    var old = HeapMap.open(
+                            theirSchema, requireNonNull(theirs.raw().getRoot("answered")), String.class, Crate.class)) {
+                CompletableFuture<Boolean> wasFound = new CompletableFuture<>();
+                atFirst(schema.heap(), scope, Span.Kind.WRITE, () -> {
+                    theirs.raw().removeRoot("answered");
+                    wasFound.complete(old.containsKey(theirs, "A1"));
+                });
+                try {
+                    write.accept(scope, map);
+                } catch (ClosedException doubt) {
+                    // Another reply has told of the recall before the caller could look.
+                    assertTrue(doubt.mayHaveTakenEffect());
+                }
+                assertTrue(wasFound.orTimeout(90, TimeUnit.SECONDS).join());
+            }
+        }
+    }
+
     @Test
     void aWriteThatRacesWithTheRemovalIsLeftInDoubt(Driftwood heap, Driftwood other) {
         Schema schema = Schema.declare(heap, Crate.class);
@@ -214,6 +248,7 @@ class DeletedCollectionTest {
             try (TypedScope scope = schema.in(heap.scope(PATIENCE));
                     Scope theirs = other.scope(PATIENCE);
                     var map = HeapMap.open(schema, "raced", String.class, Crate.class)) {
+                removeAndPutBack(heap, "raced");
                 atFirst(schema.heap(), scope, Span.Kind.WRITE, () -> theirs.removeRoot("raced"));
                 assertTrue(assertThrows(ClosedException.class, () -> write.accept(scope, map))
                         .mayHaveTakenEffect());
@@ -228,6 +263,7 @@ class DeletedCollectionTest {
             var map = HeapMap.open(schema, "unchecked", String.class, Crate.class);
             for (var write : WRITES) {
                 map.put(schema.in(schema.heap().scope(PATIENCE)), "A1", new Crate(1));
+                removeAndPutBack(schema.heap(), "unchecked");
                 TypedScope scope = schema.in(schema.heap().scope(Duration.ofSeconds(5)));
                 atFirst(
                         schema.heap(),
@@ -243,6 +279,48 @@ class DeletedCollectionTest {
                 assertEquals(new Crate(2), map.get(later, "A1"));
                 assertNull(map.get(later, "A2"));
             }
+        }
+    }
+
+    /** It has had no reply since the removal, so only the shard that it writes to can stop it. */
+    @Test
+    void anIdleProgramsFirstWriteChangesNothing(Driftwood heap, Driftwood other) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        for (int kind = 0; kind < 4; kind++) {
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                    Scope theirs = other.scope(PATIENCE);
+                    var list = HeapList.open(schema, "idle", Crate.class);
+                    var byRef = HeapList.open(schema, list.ref(), Crate.class)) {
+                Handle<Crate> crate = scope.allocate(Crate.class, new Crate(2));
+                list.add(scope, new Crate(1));
+                list.findPages();
+                theirs.removeRoot("idle");
+                List<Executable> writes = List.of(
+                        () -> list.set(scope, 0, crate),
+                        () -> list.add(scope, crate),
+                        () -> scope.update(tx -> list.set(tx, 0, crate)),
+                        () -> scope.transactOnce(tx -> list.add(tx, crate)));
+                assertFalse(
+                        assertThrows(ClosedException.class, writes.get(kind)).mayHaveTakenEffect());
+                assertEquals(
+                        List.of(new Crate(1)),
+                        byRef.stream(scope).map(each -> each.value()).toList());
+            }
+        }
+    }
+
+    @Test
+    void aCallByNameMakesNoRequestForTheName(EmbeddedCluster cluster) {
+        cluster.awaitSettled();
+        try (Driftwood heap = cluster.connect()) {
+            Schema schema = Schema.declare(heap, Crate.class);
+            var map = HeapMap.open(schema, "counted", String.class, Crate.class);
+            TypedScope scope = schema.in(heap.scope(PATIENCE));
+            List<Span.Kind> requests = new CopyOnWriteArrayList<>();
+            scope.raw().trace(span -> requests.add(span.kind()));
+            map.put(scope, "A1", new Crate(1));
+            map.get(scope, "A1");
+            assertEquals(List.of(Span.Kind.WRITE, Span.Kind.READ), requests);
         }
     }
 

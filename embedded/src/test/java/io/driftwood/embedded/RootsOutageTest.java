@@ -1,13 +1,17 @@
 package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
 import java.util.List;
@@ -23,9 +27,7 @@ class RootsOutageTest {
 
     record Crate(long weight) {}
 
-    /** Only the last step asserts, since no other failure may pass for the known one. */
     @Test
-    @KnownBug("tester-record-9")
     void aNamedMapOnAnotherShardGoesOn() {
         try (EmbeddedCluster cluster = EmbeddedCluster.start(6, 32)) {
             cluster.awaitSettled();
@@ -46,10 +48,52 @@ class RootsOutageTest {
             scope.raw().setRoot("crates", byRef.ref());
             var named = HeapMap.open(schema, "crates", String.class, Crate.class);
             named.put(scope, "A1", new Crate(1));
+            // The recall of another root must not leave this one's users in need of the roots' shard.
+            HeapMap.open(schema, "others", String.class, Crate.class).close();
+            scope.raw().removeRoot("others");
 
             victims.forEach(node -> cluster.node(node).kill());
             requireNonNull(byRef.get(scope, "A1"));
-            assertDoesNotThrow(() -> named.containsKey(schema.scope(), "A1"));
+            assertTrue(named.containsKey(scope, "A1"));
+            named.put(scope, "A2", new Crate(2));
+            scope.update(tx -> named.put(tx, "A3", requireNonNull(named.get(tx, "A2"))));
+            assertEquals(new Crate(2), named.get(scope, "A3"));
+        }
+    }
+
+    @Test
+    void aRemovalThatCannotTellEveryShardIsRefusedAndDeletesNothing() {
+        try (EmbeddedCluster cluster = EmbeddedCluster.start(6, 32)) {
+            cluster.awaitSettled();
+            Driftwood heap = cluster.connect();
+            Schema schema = Schema.declare(heap, Crate.class);
+            TypedScope scope = schema.in(heap.scope(PATIENCE));
+            var named = HeapMap.open(schema, "crates", String.class, Crate.class);
+            ClusterStatus status = cluster.status();
+            List<Integer> spared = nodesOf(status, ROOTS_SHARD).subList(0, 2);
+            List<Integer> victims = status.shards().stream()
+                    .map(group -> nodesOf(status, group.id()).stream()
+                            .filter(node -> !spared.contains(node))
+                            .toList())
+                    .filter(nodes -> nodes.size() >= 2)
+                    .findFirst()
+                    .orElseThrow()
+                    .subList(0, 2);
+
+            victims.forEach(node -> cluster.node(node).pause());
+            assertThrows(RefusedException.class, () -> {
+                try {
+                    heap.scope(Duration.ofSeconds(3)).removeRoot("crates");
+                } catch (OutcomeUnknownException unknown) {
+                    heap.await(unknown.outcome());
+                }
+            });
+            victims.forEach(node -> cluster.node(node).resume());
+
+            named.put(scope, "A1", new Crate(1));
+            assertEquals(new Crate(1), named.get(scope, "A1"));
+            scope.raw().removeRoot("crates");
+            assertThrows(ClosedException.class, () -> named.get(scope, "A1"));
         }
     }
 

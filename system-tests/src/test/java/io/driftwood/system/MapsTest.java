@@ -211,16 +211,16 @@ class MapsTest extends SmallCluster {
 
     @Test
     void aCallOnOneKeyIsOneRequest() throws Exception {
-        takesOneRequestForEachCall(HeapMap.create(schemas.getFirst(), Integer.class, Counter.class), 0);
+        takesOneRequestForEachCall(HeapMap.create(schemas.getFirst(), Integer.class, Counter.class));
     }
 
     /** B9. */
     @Test
-    void aNameAddsOneToAReadAndTwoToAWrite() throws Exception {
-        takesOneRequestForEachCall(HeapMap.open(schemas.getFirst(), "quick", Integer.class, Counter.class), 2 + 3 * 2);
+    void aNameAddsNoRequest() throws Exception {
+        takesOneRequestForEachCall(HeapMap.open(schemas.getFirst(), "quick", Integer.class, Counter.class));
     }
 
-    private void takesOneRequestForEachCall(HeapMap<Integer, Counter> map, int checksForEachKey) {
+    private void takesOneRequestForEachCall(HeapMap<Integer, Counter> map) {
         try (TypedScope scope = scope(0)) {
             scope.update(tx -> IntStream.range(0, 400).forEach(key -> map.put(tx, key, new Counter(0))));
             // Most of these are on another shard than their keys, so the first put of each has to read what it
@@ -236,10 +236,10 @@ class MapsTest extends SmallCluster {
                 map.remove(scope, key);
                 assertNull(map.get(scope, key));
             }
-            assertEquals((5 + checksForEachKey) * 20, requests.get());
+            assertEquals(5 * 20, requests.get());
             map.put(scope, 0, new Counter(1));
             map.remove(scope, 0);
-            assertEquals((5 + checksForEachKey) * 20 + 2 + checksForEachKey / 2, requests.get());
+            assertEquals(5 * 20 + 2, requests.get());
             assertFalse(map.set(scope, 0, Counter.COUNT, 3L));
             // These were left behind when their leaves were spread.
             for (int key = 20; key < 40; key++) assertTrue(map.set(scope, key, Counter.COUNT, 3L));

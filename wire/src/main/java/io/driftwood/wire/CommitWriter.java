@@ -76,6 +76,10 @@ public final class CommitWriter {
         out.code(Op.EXPECT_ENTRY).i64(table).bytes(key).i64(ref);
     }
 
+    public static void expectDelegated(Writer out, long root, long since) {
+        out.code(Op.EXPECT_DELEGATED).i64(root).i64(since);
+    }
+
     public static void expectLease(Writer out, long channel, long cell, int attempt) {
         out.code(Op.EXPECT_LEASE).i64(channel).i64(cell).i32(attempt);
     }

@@ -47,6 +47,11 @@ public enum Op implements Coded {
     /** {@code name:string i64 ->}. The same for a named root. In a PREPARE it also takes a shared lock on the name. */
     EXPECT_ROOT(35, Access.READS),
     /**
+     * {@code root:i64 since:i64 ->}. The request ends in RECALLED unless this shard knows that no recall after that one was of the root
+     * with this {@link Refs#claimOnRoot key}. Any shard can be asked.
+     */
+    EXPECT_DELEGATED(63, Access.READS),
+    /**
      * {@code target key:bytes shown:bool path -> tag:i64 entries:u8 ref present:bool [image found...]}. Looks up a key in a
      * {@link TableLayout table}. If the value is to be shown, it is read as the end of an edge is, and the path goes on from
      * it. Later operations may take it for their target, as {@link Refs#FOUND}.

@@ -45,7 +45,11 @@ public enum Outcome implements Coded {
      * {@code target:i64 field:i64 value:i64}. The sum of an ADD_WITHIN would be outside its bounds, whichever of the prepared adds to that
      * field commit (X10). The value is the field's if none does.
      */
-    OUT_OF_BOUNDS(18);
+    OUT_OF_BOUNDS(18),
+    /** {@code name:string}. It would change a root that programs rely on without asking. Recall that, and ask again (D2). */
+    DELEGATED(24),
+    /** An EXPECT_DELEGATED did not hold. */
+    RECALLED(25);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

@@ -39,6 +39,10 @@ public final class Reader {
         return limit - position;
     }
 
+    public void checkEnd() {
+        if (hasMore()) throw new MalformedException("it goes on past its end");
+    }
+
     public boolean hasMore() {
         return position < limit;
     }

@@ -32,7 +32,21 @@ public enum RequestKind implements Coded {
      * {@code ignoresClaims:bool guard... ->}. What a leader logs in place of a COMMIT that it expects to lose. It ends as that would
      * have if a guard fails, and is BUSY if none does. Programs have no use for it.
      */
-    LIKELY_LOSER(69);
+    LIKELY_LOSER(69),
+    /**
+     * {@code name:string ref:i64 seen:i64 -> recalls:i64 shards:i64[]}. Promises that the root goes on pointing there until each of
+     * the shards in that bitmap has noted a later recall (D1). It is a CONFLICT if the root points elsewhere, or is being recalled.
+     */
+    DELEGATE_ROOT(72),
+    /**
+     * {@code name:string holdMs:u16 -> recall:i64 shards:i64[] recalls:i64 root:i64[]}. Numbers a recall of the root, or gives 0 if it
+     * is not delegated. The last two results are what to tell each of the shards. For so long, the root is not delegated again.
+     */
+    BEGIN_RECALL(73),
+    /** {@code recalls:i64 root:i64[] -> isNoted:bool}. Tells a shard how many recalls there have been, and the keys of the latest ones' roots. */
+    NOTE_RECALLS(74),
+    /** {@code name:string recall:i64 ->}. Every shard has noted that recall. Unless the root has been delegated since, it may now change. */
+    END_RECALL(75);
 
     private static final Codes<RequestKind> CODES = Codes.of(RequestKind.class);
 
@@ -57,7 +71,8 @@ public enum RequestKind implements Coded {
                 request.skip(Long.BYTES);
                 request.skip(Short.BYTES * request.u16() + 1);
             }
-            case ABORT, LEASE_REFS -> request.skip(request.remaining());
+            case ABORT, LEASE_REFS, DELEGATE_ROOT, BEGIN_RECALL, NOTE_RECALLS, END_RECALL ->
+                request.skip(request.remaining());
         }
     }
 

@@ -178,12 +178,12 @@ public final class HeapList<T> implements AutoCloseable {
     /** In a scope, setting null needs no room. */
     public void set(Context caller, long index, @Nullable Handle<T> element) {
         Context context = Parts.forOneCall(caller);
-        write(context, () -> setAt(context, index, element));
+        write(context, under -> setAt(under, index, element));
     }
 
-    private void write(Context context, Runnable call) {
-        opened.name.<@Nullable Void>write(context, () -> {
-            call.run();
+    private void write(Context context, Consumer<Context> call) {
+        opened.name.<@Nullable Void>write(context, under -> {
+            call.accept(under);
             return null;
         });
     }
@@ -224,7 +224,7 @@ public final class HeapList<T> implements AutoCloseable {
     public boolean compareAndSet(
             Context caller, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
         Context context = Parts.forOneCall(caller);
-        return opened.name.write(context, () -> compareAndSetAt(context, index, expected, element));
+        return opened.name.write(context, under -> compareAndSetAt(under, index, expected, element));
     }
 
     private boolean compareAndSetAt(
@@ -246,7 +246,7 @@ public final class HeapList<T> implements AutoCloseable {
      * is a {@link PartlyDoneException}.
      */
     public void setAll(Context context, long from, List<Handle<T>> elements) {
-        if (!elements.isEmpty()) write(context, () -> setFrom(context, from, elements));
+        if (!elements.isEmpty()) write(context, under -> setFrom(under, from, elements));
     }
 
     private void setFrom(Context context, long from, List<Handle<T>> elements) {
@@ -321,9 +321,9 @@ public final class HeapList<T> implements AutoCloseable {
         Context context = Parts.forOneCall(caller);
         return opened.name.write(
                 context,
-                () -> context instanceof TypedTransaction tx
+                under -> under instanceof TypedTransaction tx
                         ? tx.raw().exclusively(() -> end(tx).add(tx, element))
-                        : end(context).add((TypedScope) context, element));
+                        : end(under).add((TypedScope) under, element));
     }
 
     /** As {@link #add}, but the index is chosen at the commit. So transactions that append don't conflict with each other. */

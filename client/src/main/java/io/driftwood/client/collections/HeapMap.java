@@ -174,7 +174,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Opened<V> parts = opened.get(context);
         byte[] bytes = encode(parts.tree, key);
         return opened.name.<@Nullable Handle<V>>write(
-                context, () -> parts.writer.write(context, bytes, condition, value));
+                context, under -> parts.writer.write(under, bytes, condition, value));
     }
 
     /**
@@ -319,12 +319,13 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         if (context instanceof TypedScope scope && !field.readsBeforeSetting(value)) {
             BTree tree = opened.get(scope).tree;
             byte[] bytes = encode(tree, key);
-            Batch batch = scope.raw().batch();
             Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
-            Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
             try {
-                return opened.name.write(
-                        scope, () -> Parts.decide(() -> scope.set(batch, found, field, value), () -> true));
+                return opened.name.write(scope, under -> {
+                    Batch batch = ((TypedScope) under).raw().batch();
+                    Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
+                    return Parts.decide(() -> scope.set(batch, found, field, value), () -> true);
+                });
             } catch (ConflictException | WrongTypeException absentOrElsewhere) {
                 // A transaction can tell which, or that the value has a number from before a loss.
             }
@@ -444,7 +445,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
         try (TypedScope scope = schema.scope()) {
-            return opened.name.write(scope, () -> opened.get(scope).indexes.drop(name));
+            Opened<V> parts = opened.get(scope);
+            // Its steps have scopes of their own, and no guard. So a read comes first, whose reply tells of any recall.
+            opened.name.read(scope, () -> scope.raw().read(parts.header));
+            boolean wasThere = parts.indexes.drop(name);
+            Supplier<Boolean> confirmation = () -> opened.name.read(scope, () -> wasThere);
+            return wasThere ? Parts.inSteps("the drop of index " + name, confirmation) : confirmation.get();
         }
     }
 

@@ -8,6 +8,7 @@ import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
 record Name(@Nullable NamedRoot root) {
     static final Name NONE = new Name(null);
 
-    <T extends @Nullable Object> T write(Context context, Supplier<T> call) {
+    /** The call must write in the context that it is given. */
+    <T extends @Nullable Object> T write(Context context, Function<Context, T> call) {
         NamedRoot toCheck = toCheckIn(context);
-        return toCheck == null ? call.get() : ((TypedScope) context).raw().writeUnder(toCheck, call);
+        return toCheck == null ? call.apply(context) : ((TypedScope) context).<T>writeUnder(toCheck, call);
     }
 
     <T extends @Nullable Object> T read(Context context, Supplier<T> call) {

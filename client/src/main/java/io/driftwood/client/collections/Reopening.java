@@ -35,6 +35,7 @@ final class Reopening<T> {
         this.open = open;
         this.close = close;
         try (TypedScope scope = schema.scope()) {
+            if (this.name.root() != null) scope.raw().relyOn(this.name.root());
             held = new Held<>(heap.rejoins(), open.apply(scope, header));
         }
     }

@@ -25,6 +25,7 @@ import io.driftwood.client.internal.rpc.AdminClient;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Migrator;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.RootDelegations;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
@@ -78,6 +79,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramProtocol implements Actor {
     /** Any thread may use it. */
     public final CommitForecast forecast = new CommitForecast();
+
+    public final RootDelegations delegations;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -140,6 +143,7 @@ public final class ProgramProtocol implements Actor {
         sessions = new ShardSessions(loop, encoder, locators);
         roots = new ProgramRoots(loop, encoder, sessions, first == null ? null : first.roots);
         dispatcher = new Dispatcher(loop, sessions, selector, forwarding, roots);
+        delegations = new RootDelegations(loop, dispatcher, first == null ? null : first.delegations);
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
         admin = new AdminClient(loop, encoder, maps);
 
@@ -477,6 +481,7 @@ public final class ProgramProtocol implements Actor {
 
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
         if (type.isReply()) encoder.seen.saw(session.shard, header.read(in).committed());
+        if (type.isReply()) delegations.replied(session.shard, header.recalls());
         switch (type) {
             case REPLY -> session.replied(from, header, reply.read(in), in);
             case PROVISIONAL_REPLY -> session.repliedProvisionally(from, header, provisionalReply.read(in), in);

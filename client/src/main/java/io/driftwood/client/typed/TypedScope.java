@@ -4,6 +4,7 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Message;
+import io.driftwood.client.NamedRoot;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
@@ -40,6 +41,16 @@ public final class TypedScope implements Context, AutoCloseable {
     /** See {@link Scope#forOneCall}. */
     public TypedScope forOneCall() {
         return new TypedScope(schema, scope.forOneCall());
+    }
+
+    /** See {@link Scope#writeUnder}. */
+    public <T extends @Nullable Object> T writeUnder(NamedRoot root, Function<? super TypedScope, T> write) {
+        return scope.<T>writeUnder(root, under -> write.apply(new TypedScope(schema, under)));
+    }
+
+    public <T extends @Nullable Object> CompletableFuture<T> writeUnderAsync(
+            NamedRoot root, Function<TypedScope, CompletableFuture<T>> write) {
+        return scope.<T>writeUnderAsync(root, under -> write.apply(new TypedScope(schema, under)));
     }
 
     /** See {@link Scope#transact}. */

@@ -11,6 +11,8 @@ import io.driftwood.wire.Utf8;
 
 /** What a request may do to the named roots. {@link Pins} keeps them. */
 public final class NamedRoots {
+    public final DelegatedRoots delegated = new DelegatedRoots();
+
     private final int shard;
     private final Pins pins;
     private final Peers peers;
@@ -43,6 +45,10 @@ public final class NamedRoots {
         return pins.root(name);
     }
 
+    public boolean pointsTo(String name, long object) {
+        return object != Refs.NULL && get(name) == object;
+    }
+
     public void checkKeptHere() {
         if (peers.rootShard() == 0) throw new RequestFailure(Outcome.BUSY);
         // Nobody would look for it here, so it could never be listed or removed.
@@ -52,6 +58,7 @@ public final class NamedRoots {
     public void checkChangeable(String name, boolean ignoresClaims) {
         locks.checkUnread(key(name));
         if (!ignoresClaims) claims.checkUnclaimed(key(name));
+        delegated.checkRecalled(name);
     }
 
     public void checkRoomFor(int more) {

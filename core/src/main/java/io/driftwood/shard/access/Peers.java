@@ -30,6 +30,13 @@ public final class Peers {
         return open.get(shard);
     }
 
+    /** As a bitmap, with this one. */
+    public long[] openShards() {
+        BitSet all = (BitSet) open.clone();
+        all.set(self);
+        return all.toLongArray();
+    }
+
     /** A founded cluster may lack shards that the former one had. */
     public void forgetAll() {
         open.clear();

@@ -13,7 +13,6 @@ import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.ShardParts;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClaimedUse;
-import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -43,6 +42,7 @@ public final class Commits {
     private final TransactionHome home;
     private final TransactionParticipant participant;
     private final BlankLeases leases;
+    private final DelegationRequests delegations;
     private final Guards guards;
     private final Edits edits;
     private final Puts puts;
@@ -59,6 +59,7 @@ public final class Commits {
         this.home = home;
         this.participant = participant;
         this.leases = new BlankLeases(parts);
+        this.delegations = new DelegationRequests(parts);
         this.guards = new Guards(parts, Reader::i64);
         this.edits = new Edits(parts);
         this.puts = new Puts(parts, outbox);
@@ -75,6 +76,10 @@ public final class Commits {
                 case DECIDE -> decide(new TransactionId(program, in.i64()), in);
                 case ABORT -> abort(new TransactionId(program, in.i64()), in);
                 case LEASE_REFS -> leaseRefs(in, results);
+                case DELEGATE_ROOT -> delegations.delegate(in, results);
+                case BEGIN_RECALL -> delegations.beginRecall(in, results);
+                case NOTE_RECALLS -> delegations.noteRecalls(in, results);
+                case END_RECALL -> delegations.endRecall(in);
             };
         } finally {
             edits.clear();
@@ -216,7 +221,7 @@ public final class Commits {
     }
 
     private boolean abort(TransactionId id, Reader in) {
-        checkEnd(in);
+        in.checkEnd();
         participant.decide(id, false);
         return true;
     }
@@ -226,12 +231,8 @@ public final class Commits {
         int sizeClass = in.u8();
         int least = in.u16();
         int most = in.u16();
-        checkEnd(in);
+        in.checkEnd();
         leases.grant(sizeClass, least, most, results);
         return true;
-    }
-
-    private static void checkEnd(Reader in) {
-        if (in.hasMore()) throw new MalformedException("it goes on past its end");
     }
 }

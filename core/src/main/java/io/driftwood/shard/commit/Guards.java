@@ -62,6 +62,7 @@ public final class Guards {
                     EXPECT_TYPE,
                     EXPECT_ENTRY,
                     EXPECT_ROOT,
+                    EXPECT_DELEGATED,
                     EXPECT_LEASE -> true;
             default -> false;
         };
@@ -76,6 +77,12 @@ public final class Guards {
             String name = NamedRoots.readName(in);
             object = NamedRoots.key(name);
             return roots.get(name) == in.i64();
+        }
+        if (op == Op.EXPECT_DELEGATED) {
+            // D4: it needs no lock, since the program checks again once the transaction has committed.
+            object = Refs.NULL;
+            roots.delegated.expectUnrecalled(in.i64(), in.i64());
+            return true;
         }
         if (op == Op.EXPECT_LEASE) {
             // X8: it needs no lock, since a lease that has ended never holds again.

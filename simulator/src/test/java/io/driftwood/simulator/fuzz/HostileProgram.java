@@ -164,6 +164,10 @@ final class HostileProgram implements Actor {
             case DECIDE -> "nPz";
             case ABORT -> "n";
             case LEASE_REFS -> "bhh";
+            case DELEGATE_ROOT -> "srn";
+            case BEGIN_RECALL -> "sh";
+            case NOTE_RECALLS -> "n1r";
+            case END_RECALL -> "sn";
         };
     }
 
@@ -201,6 +205,7 @@ final class HostileProgram implements Actor {
             case MIGRATE -> "mh";
             case GET_MOVE -> "r";
             case EXPECT_ROOT -> "sr";
+            case EXPECT_DELEGATED -> "rn";
             case CLAIM -> "nnh1rz";
             case IGNORE_CLAIMS -> "";
         };

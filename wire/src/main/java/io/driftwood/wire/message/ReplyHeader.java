@@ -8,7 +8,7 @@ import io.driftwood.wire.Writer;
 
 /** What a shard's leader says of itself before the body of each {@link MessageType#isReply reply}. A flyweight. */
 public final class ReplyHeader {
-    public static final int BYTES = 41;
+    public static final int BYTES = 49;
 
     /** It follows the frame's type and group. */
     private static final int OFFSET = 3;
@@ -21,6 +21,7 @@ public final class ReplyHeader {
     private Bottleneck bottleneck = Bottleneck.NONE;
     private long lastRun;
     private long lastTaken;
+    private long recalls;
 
     public ReplyHeader set(long term, Milestone committed) {
         this.term = term;
@@ -41,15 +42,21 @@ public final class ReplyHeader {
         return this;
     }
 
+    public ReplyHeader knowing(long recalls) {
+        this.recalls = recalls;
+        return this;
+    }
+
     public ReplyHeader read(Reader in) {
         return set(in.i64(), Milestone.read(in))
                 .granting(in.i32(), Bottleneck.read(in))
-                .writing(in.i64(), in.i64());
+                .writing(in.i64(), in.i64())
+                .knowing(in.i64());
     }
 
     public void write(Writer out) {
         committed.write(out.i64(term));
-        out.i32(creditBytes).code(bottleneck).i64(lastRun).i64(lastTaken);
+        out.i32(creditBytes).code(bottleneck).i64(lastRun).i64(lastTaken).i64(recalls);
     }
 
     private static byte[] blank() {
@@ -85,6 +92,11 @@ public final class ReplyHeader {
 
     public Bottleneck bottleneck() {
         return bottleneck;
+    }
+
+    /** D3: the shard had noted no more recalls of roots than this when the requests ran. */
+    public long recalls() {
+        return recalls;
     }
 
     public long lastRun() {

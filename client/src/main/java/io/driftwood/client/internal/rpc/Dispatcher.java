@@ -48,6 +48,7 @@ public final class Dispatcher implements OutcomeHandler {
     private final ForwardingCache forwarding;
     private final RequestListener listener;
     private final PassedReplies passed;
+    private final RootRecalls recalls;
     private final Map<Request, WaitingCall> waiting = new HashMap<>();
     private long lastClaim;
 
@@ -63,6 +64,7 @@ public final class Dispatcher implements OutcomeHandler {
         this.forwarding = forwarding;
         this.listener = listener;
         this.passed = new PassedReplies(loop, this);
+        this.recalls = new RootRecalls(loop, this::submit);
         lastClaim = -loop.numbersFrom();
         sessions.deliverTo(this);
     }
@@ -370,6 +372,8 @@ public final class Dispatcher implements OutcomeHandler {
                 else decline(request, outcome);
             }
             case CLAIMED -> giveWay(request, shard);
+            case DELEGATED -> retryAfterMove(request, shard, recalls.recall(in.string(), request.deadlineNs));
+            case RECALLED -> checkRootInstead(request);
             case UNDELIVERED ->
                 awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
             case OUTBOX_FULL, ABORTED -> decline(request, outcome);
@@ -383,15 +387,7 @@ public final class Dispatcher implements OutcomeHandler {
                 if (request.mayWait()) retry(request, shard, new CallFailure(Kind.CHANNEL_FULL, why));
                 else fail(request, new CallFailure(Kind.CHANNEL_FULL, why));
             }
-            case HEAP_FULL -> {
-                selector.foundFull(shard);
-                String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
-                CallFailure full = heapFull(shard, " is full" + limit);
-                // A collection is probably under way, so give it half of the call's time.
-                boolean mayWait = request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now();
-                if (mayWait && !request.hasRoomElsewhere(shard)) retry(request, shard, full);
-                else fail(request, full);
-            }
+            case HEAP_FULL -> foundFull(request, shard, in);
             case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "something had changed since it was read"));
             case NO_TICKET ->
                 fail(request, new CallFailure(Kind.NO_TICKET, "the ticket is spent, or its life has ended"));
@@ -408,6 +404,29 @@ public final class Dispatcher implements OutcomeHandler {
     private static CallFailure outOfBounds(Request request, Reader in) {
         var bounds = new Obstacle.Bounds(request.targetAimedAt(in.i64()), (int) in.i64(), in.i64());
         return new CallFailure(Kind.OUT_OF_BOUNDS, "an add would leave its bounds").at(bounds);
+    }
+
+    /** D4. A recall need not have ended in a deletion. A commit is declined, and its next attempt makes the check. */
+    private void checkRootInstead(Request request) {
+        Delegation root = request.dropGuard();
+        if (root == null) {
+            decline(request, Outcome.RECALLED);
+            return;
+        }
+        Runnable goOn = () -> {
+            if (!request.ended) dispatch(request);
+        };
+        submit(new RootCheck(List.of(root), goOn, failure -> fail(request, failure)), request.deadlineNs);
+    }
+
+    private void foundFull(Request request, int shard, Reader in) {
+        selector.foundFull(shard);
+        String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
+        CallFailure full = heapFull(shard, " is full" + limit);
+        // A collection is probably under way, so give it half of the call's time.
+        boolean mayWait = request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now();
+        if (mayWait && !request.hasRoomElsewhere(shard)) retry(request, shard, full);
+        else fail(request, full);
     }
 
     CallFailure heapFull(int shard, String what) {

@@ -4,6 +4,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClaimedUse;
+import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -94,6 +95,11 @@ public abstract class Request {
 
     @Nullable
     SpanRecorder trace;
+
+    /** D4: the root whose guard is its last operation, and how long that is. */
+    private @Nullable Delegation guardedBy;
+
+    private int guardBytes;
 
     /** What keeps a request's references alive. */
     public interface Hold {
@@ -211,6 +217,22 @@ public abstract class Request {
         System.arraycopy(ops.array(), 0, ops.array(), 1, length);
         ops.array()[0] = (byte) Op.IGNORE_CLAIMS.code();
         for (int i = 0; i < count; i++) uses[i] += 1 << 2;
+    }
+
+    /** D4: ends a batch, which will then do nothing at a shard that has noted a recall of the root since that count. */
+    protected final void guardBy(Delegation root, long since) {
+        int at = ops.length();
+        CommitWriter.expectDelegated(ops, root.key, since);
+        guardedBy = root;
+        guardBytes = ops.length() - at;
+    }
+
+    /** Takes that guard out again, and returns its root. Null if there is none. */
+    final @Nullable Delegation dropGuard() {
+        Delegation root = guardedBy;
+        if (root != null) ops.truncate(ops.length() - guardBytes);
+        guardedBy = null;
+        return root;
     }
 
     /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */

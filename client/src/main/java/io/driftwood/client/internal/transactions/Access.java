@@ -429,6 +429,19 @@ public sealed interface Access {
         }
     }
 
+    /** D4. The object only says which shard is to be asked. */
+    record ExpectDelegated(long object, long root, long since) implements Access {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, long[] blanks) {
+            CommitWriter.expectDelegated(request.ops, root, since);
+        }
+    }
+
     record SetRoot(byte[] name, long stored) implements Access {
         @Override
         public long claimed() {

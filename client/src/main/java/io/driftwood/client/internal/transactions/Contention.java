@@ -260,7 +260,8 @@ public final class Contention {
         }
 
         private void note(Access access, @Nullable Obstacle obstacle) {
-            if (access.isOnChannel() || access instanceof Access.ExpectType) return;
+            if (access.isOnChannel() || access instanceof Access.ExpectType || access instanceof Access.ExpectDelegated)
+                return;
             long claimed = access.claimed();
             if (objects.size() == Limit.CLAIMED_OBJECTS.max() && !objects.containsKey(claimed)) return;
             objects.merge(claimed, access.use(), ClaimedUse::and);
