@@ -67,6 +67,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Names in DNS](dns.md) | Dial what a name last stood for, and look it up meanwhile, past the JVM's cache | With DNS out, two stalls stopped every write |
 | [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
 | [Converting stored data](converting.md) | The release's own jars replay each copy, and describe it in a form that is free of any layout | Replaying old entries in the node tied every later change to every earlier format |
+| [The first release's data](format-2.md) | `convert` brings the shards over, and the client migrates each collection when it is first opened | A map's entries change shards, and a conversion sees one shard at a time |
 | [Backing up a running cluster](online-backup.md) | Hold every shard's writes for one round trip, and copy a checkpoint of that instant | It needs no number in any frame, and keeps causes that pass between programs |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |

@@ -85,6 +85,4 @@ chosen copy is replayed twice. Nothing has been tuned.
 
 Format 3 differs from 7 in a dozen small methods. Its maps remember only the shape of a key that is a record or an enum, and not its names, so a map now opens on that shorter word too.
 
-Format 2 is **not read.** Its shards would need a reader of their own, since every class has another name, and that is a few hundred lines: it had no transactions across shards. The real work is
-above the shard. Its `HeapMap` is a hash trie, where today's is a B+ tree, so each map must be rebuilt under its header's reference. Its lists and its declarations of types have not been compared yet. An image's
-header gave the count of longs 18 bits, of which the top one now means immutable, so an object with more than 131,071 longs has no place.
+Format 2 has [an entry of its own](format-2.md).

@@ -1,14 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.directory.ClusterIdentity;
-import io.driftwood.directory.DirectoryRecord;
-import io.driftwood.directory.DirectoryState;
-import io.driftwood.raft.config.Configuration;
-import io.driftwood.raft.log.EntryCache;
-import io.driftwood.raft.log.EntryTag;
-import io.driftwood.raft.log.LogCursor;
-import io.driftwood.raft.log.LogPosition;
-import io.driftwood.raft.log.RaftLog;
+import io.driftwood.directory.ReplayedDirectory;
 import io.driftwood.shard.ReadOnlyNode.Refusal;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.GroupLog;
@@ -21,25 +13,22 @@ import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Opens a data directory as its node would, and replays its logs. {@code Survey} has the layout of what it says of them. */
 final class FormatReader {
-    private static final int AHEAD_BYTES = 4 << 20;
-
     private final ReadOnlyNode node;
     private final Storage storage;
-    private final TreeMap<Integer, RaftLog> logs = new TreeMap<>();
-    private final EntryCache noCache = new EntryCache(1);
+    private final TreeMap<Integer, StoredLog> logs = new TreeMap<>();
 
     FormatReader(ReadOnlyNode node) throws IOException {
         this.node = node;
         Particulars.checkFiles(node);
         storage = Storage.open(node.disk, node.loop, StorageSettings.DEFAULT);
         if (!storage.lost().isEmpty()) throw damage(storage.lost().firstEntry().getValue());
-        for (GroupLog group : storage.groups()) logs.put(group.id(), new RaftLog(group.id(), storage, noCache));
+        for (GroupLog group : storage.groups()) logs.put(group.id(), Internals.openLog(group.id(), storage));
         if (Particulars.mayHaveLostItsEnd(storage, logs.values().stream().anyMatch(log -> !log.isEmpty())))
             throw damage("its log has lost its end, or the record of where that is");
     }
@@ -56,10 +45,10 @@ final class FormatReader {
             Reader owner = Reader.of(saved);
             String address = owner.string();
             out.string(address).string(Particulars.readName(owner));
-            ClusterMap map = ClusterIdentity.read(owner).map();
+            ClusterMap map = ReplayedDirectory.savedMap(owner);
             writeMap(map, out);
             self = map.nodeAt(address);
-        } else if (logs.values().stream().allMatch(RaftLog::isEmpty)) {
+        } else if (logs.values().stream().allMatch(StoredLog::isEmpty)) {
             writeMap(ClusterMap.EMPTY, out.string("").string(""));
         } else {
             throw damage("it does not say which cluster it is of");
@@ -70,11 +59,11 @@ final class FormatReader {
                 logs.keySet().stream().filter(id -> !logs.get(id).isEmpty()).toList();
         out.i32(held.size());
         for (int group : held) {
-            RaftLog log = logs.get(group);
+            StoredLog log = logs.get(group);
             out.i32(group)
-                    .bool(Particulars.isWhole(log))
-                    .bool(Particulars.isEndInDoubt(log, self == null ? 0 : self.id()))
-                    .list(undecidedPositions(log), FormatReader::writePosition);
+                    .bool(log.isWhole())
+                    .bool(log.isEndInDoubt(self == null ? 0 : self.id()))
+                    .list(undecidedIndexes(log), log::writePosition);
             if (group == Refs.DIRECTORY) {
                 writeDirectory(log, out);
             } else {
@@ -87,31 +76,19 @@ final class FormatReader {
     }
 
     /** The last place that is known to be committed, each change of members after it, and the end. */
-    private static List<LogPosition> undecidedPositions(RaftLog log) {
-        List<LogPosition> positions = new ArrayList<>();
-        for (long index = log.commitIndex(); index <= log.lastIndex(); index++) {
-            if (index == log.commitIndex()
-                    || index == log.lastIndex()
-                    || EntryTag.kind(log.tagAt(index)) == EntryTag.CONFIGURATION) positions.add(log.positionAt(index));
-        }
-        return positions;
+    private static List<Long> undecidedIndexes(StoredLog log) {
+        return LongStream.rangeClosed(log.commitIndex(), log.lastIndex())
+                .filter(index -> index == log.commitIndex() || index == log.lastIndex() || log.isChangeOfMembers(index))
+                .boxed()
+                .toList();
     }
 
     /** What its own logs have committed, those that it has since deleted too, and what it has heard of others. */
     private void writeCommitted(Writer out) {
-        List<Map.Entry<Integer, LogPosition>> all = new ArrayList<>();
-        logs.forEach((group, log) -> all.add(Map.entry(group, log.committed())));
-        byte[] witnessed = storage.record("witnessed");
-        if (witnessed != null) all.addAll(Reader.of(witnessed).list(in -> Map.entry(in.u16(), LogPosition.read(in))));
-        out.list(all, (each, to) -> writePosition(each.getValue(), to.i32(each.getKey())));
-    }
-
-    private static void writePosition(LogPosition position, Writer out) {
-        Configuration members = position.configuration();
-        out.i32(members.epoch()).i32(position.term()).i64(position.index());
-        Particulars.writeLineage(members, out);
-        out.list(members.voters(), (each, to) -> to.i32(each.node()));
-        out.list(members.learners(), (each, to) -> to.i32(each.node()));
+        List<Consumer<Writer>> all = new ArrayList<>();
+        logs.forEach((group, log) -> all.add(to -> log.writeCommitted(to.i32(group))));
+        all.addAll(Internals.witnessed(storage));
+        out.list(all, Consumer::accept);
     }
 
     private static void writeMap(ClusterMap map, Writer out) {
@@ -135,13 +112,11 @@ final class FormatReader {
         out.bool(Particulars.hadLoss(map)).bool(Particulars.awaitsOperator(map));
     }
 
-    private void writeDirectory(RaftLog log, Writer out) {
-        var state = new DirectoryState();
-        replay(log, state::restore, entry -> {
-            while (entry.hasMore()) state.apply(DirectoryRecord.read(entry));
-        });
+    private void writeDirectory(StoredLog log, Writer out) {
+        var state = new ReplayedDirectory();
+        replay(log, state::restore, state::apply);
         writeMap(state.map(), out);
-        out.list(state.programs.all(), (program, to) -> to.i32(program.id()));
+        out.ints(state.programs());
     }
 
     void describe(int shard, Description out) throws ReflectiveOperationException {
@@ -159,23 +134,24 @@ final class FormatReader {
     }
 
     /** To its very end. A disk's commit index lags, so the entries after it may have been confirmed. */
-    private void replay(RaftLog log, Consumer<Reader> restore, Consumer<Reader> apply) {
+    private void replay(StoredLog log, Consumer<Reader> restore, Consumer<Reader> apply) {
         if (log.checkpoint() != null) {
             try (CheckpointReader chunks = log.checkpoint().read()) {
                 while (!chunks.isDone()) {
                     Reader chunk = node.await(chunks::poll);
                     if (chunk != null) restore.accept(chunk);
-                    else if (!chunks.isDone()) throw damage(String.valueOf(chunks.damage()));
+                    else if (!chunks.isDone()) throw damage(log.damageIn(chunks));
                 }
             }
         }
-        var cursor = new LogCursor(log, noCache, AHEAD_BYTES);
-        for (long next = log.checkpointIndex() + 1; next <= log.lastIndex(); next++) {
+        var entries = log.entries();
+        long first = log.checkpoint() == null ? 1 : log.checkpoint().index() + 1;
+        for (long next = first; next <= log.lastIndex(); next++) {
             long index = next;
-            if (EntryTag.kind(log.tagAt(index)) != EntryTag.COMMAND) continue;
+            if (!log.isCommand(index)) continue;
             Reader entry = node.await(() -> {
-                if (Particulars.damageIn(log) != null) throw damage(Particulars.damageIn(log));
-                return cursor.get(index, log.lastIndex());
+                if (log.damage() != null) throw damage(log.damage());
+                return entries.apply(index);
             });
             if (entry == null) throw damage("its entry " + index + " can't be read");
             apply.accept(entry);

@@ -1,15 +1,11 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Op;
-import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import io.driftwood.wire.message.RequestList;
-import io.driftwood.wire.message.WriteMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +19,12 @@ import java.util.TreeMap;
  */
 final class UnansweredTakes {
     private static final int ENTRY_HEADER_BYTES = 17;
+    private static final int WRITE_HEAD_BYTES = 24;
     private static final int TAKE_BYTES = 9;
+
+    interface Replies {
+        void take(int program, long frameNumber, Reader outcomes);
+    }
 
     /** @param order among all the takes in the log */
     private record Request(long channel, long order) {}
@@ -43,39 +44,34 @@ final class UnansweredTakes {
             if (Particulars.bytesBeforeFrame(kind) < 0) continue;
             var frames = requests.computeIfAbsent(record.i32(), program -> new TreeMap<>());
             record.skip(Particulars.bytesBeforeFrame(kind));
-            WriteMessage write = new WriteMessage().read(record);
-            frames.headMap(write.resolved(), true).clear();
+            Reader head = new Reader().slice(record, WRITE_HEAD_BYTES);
+            long number = head.i64();
+            long resolved = head.i64();
+            frames.headMap(resolved, true).clear();
             for (int place = 0; record.hasMore(); place++) {
                 Reader request = new Reader().slice(record, record.i32());
-                if (request.remaining() != TAKE_BYTES || request.u8() != Op.TAKE.code()) continue;
-                frames.computeIfAbsent(write.number(), number -> new HashMap<>())
+                if (request.remaining() != TAKE_BYTES || request.u8() != Internals.TAKE) continue;
+                frames.computeIfAbsent(number, absent -> new HashMap<>())
                         .putIfAbsent(place, new Request(request.i64(), ++count));
             }
         }
     }
 
-    /** A program that has been fenced has no session, and its messages have been its successor's business since. */
-    void write(ShardState state, Writer out) {
-        Writer all = new Writer();
-        for (ReplySnapshot replies = state.sessions.shareReplies(); !replies.isEmpty(); ) replies.write(all, 0);
+    void write(ShardState state, Writer out) throws ReflectiveOperationException {
         List<Take> takes = new ArrayList<>();
-        for (Reader in = Reader.of(all.toArray()); in.hasMore(); ) {
-            int program = in.i32();
+        Internals.forEachReply(state, (program, number, outcomes) -> {
             Map<Integer, Request> frame =
-                    requests.getOrDefault(program, new TreeMap<>()).getOrDefault(in.i64(), Map.of());
-            Reader outcomes = new Reader().slice(in, in.i32() - Integer.BYTES);
-            in.i32(); // How many requests were not run.
-            if (state.sessions.get(program) == null) continue;
+                    requests.getOrDefault(program, new TreeMap<>()).getOrDefault(number, Map.of());
             Reader results = new Reader();
             for (int place = 0; outcomes.hasMore(); place++) {
-                if (RequestList.nextOutcome(outcomes, results) != Outcome.OK) continue;
+                if (!Internals.isNextOk(outcomes, results)) continue;
                 long message = messageIn(results, state.heap);
                 if (message == Refs.NULL) continue;
                 Request request = frame.get(place);
                 takes.add(new Take(
                         program, message, request != null ? request : new Request(onlyChannel(state.heap), 0)));
             }
-        }
+        });
         takes.sort(Comparator.comparingLong(take -> take.request.order));
         out.list(
                 takes,
@@ -87,11 +83,11 @@ final class UnansweredTakes {
      * as long as the reply may be on its way (L2, G2). So if it has been freed or changed, the program has had it.
      */
     private static long messageIn(Reader results, Heap heap) {
-        if (results.remaining() < Long.BYTES + 1 + ObjectLayout.HEADER_BYTES) return Refs.NULL;
+        if (results.remaining() < Long.BYTES + 1 + Images.HEADER_BYTES) return Refs.NULL;
         long message = results.i64();
         boolean isTake = results.u8() == 1
                 && heap.contains(message)
-                && heap.hasImage(Refs.slot(message), results.array(), results.position(), results.remaining());
+                && Arrays.equals(Images.of(heap, Refs.slot(message)), results.rest());
         return isTake ? message : Refs.NULL;
     }
 
@@ -99,7 +95,7 @@ final class UnansweredTakes {
     private static long onlyChannel(Heap heap) {
         long found = Refs.NULL;
         for (int slot = 0; slot < heap.slotCount(); slot++) {
-            if (!heap.live().get(slot) || heap.type(slot) != ObjectLayout.CHANNEL) continue;
+            if (Images.type(heap, slot) != Images.CHANNEL) continue;
             if (found != Refs.NULL) return Refs.NULL;
             found = heap.refAt(slot);
         }

@@ -1,15 +1,12 @@
 package io.driftwood.shard;
 
-import io.driftwood.raft.config.Configuration;
-import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Writer;
 
 /**
- * What the readers need to know of format 3 alone. It had no seal, no record of its log's end, no marks on a copy that was being
- * refilled, and no lineage. So a conversion can tell no more of those than the release could. Nor did a cluster have a name.
+ * What the readers need to know of format 3, all of which holds for format 2 too. It had no seal, and no record of its log's end. So
+ * a conversion can tell no more of those than the release could. Nor did a cluster have a name.
  */
 final class Particulars {
     private static final int COUNT_BITS = 20;
@@ -24,22 +21,6 @@ final class Particulars {
 
     static String readName(Reader owner) {
         return "";
-    }
-
-    static boolean isWhole(RaftLog log) {
-        return true;
-    }
-
-    static boolean isEndInDoubt(RaftLog log, int node) {
-        return false;
-    }
-
-    static String damageIn(RaftLog log) {
-        return log.damage();
-    }
-
-    static void writeLineage(Configuration members, Writer out) {
-        out.i32(0);
     }
 
     /** It kept no word of whether a forced recovery lost writes. */

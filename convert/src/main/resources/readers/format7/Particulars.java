@@ -1,13 +1,10 @@
 package io.driftwood.shard;
 
-import io.driftwood.raft.config.Configuration;
-import io.driftwood.raft.log.RaftLog;
 import io.driftwood.server.disk.Seal;
 import io.driftwood.shard.ReadOnlyNode.Refusal;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Writer;
 import java.io.IOException;
 
 /** What the readers need to know of format 7 alone. */
@@ -33,24 +30,6 @@ final class Particulars {
         String name = owner.string();
         owner.i64(); // The id of a cluster that it had begun to found.
         return name;
-    }
-
-    static boolean isWhole(RaftLog log) {
-        return log.isWhole();
-    }
-
-    static boolean isEndInDoubt(RaftLog log, int node) {
-        return log.isEndInDoubt(node);
-    }
-
-    static String damageIn(RaftLog log) {
-        return log.damageAfter(0);
-    }
-
-    static void writeLineage(Configuration members, Writer out) {
-        out.list(
-                members.lineage().recoveries(),
-                (each, to) -> to.i64(each.index()).i32(each.mark()));
     }
 
     static boolean hadLoss(ClusterMap map) {

@@ -48,7 +48,7 @@ public final class ReleaseJars {
             if (file.getFileName().toString().matches("driftwood-.*\\.jar"))
                 jars.add(file.toUri().toURL());
         try (var loader = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            var version = loader.loadClass("io.driftwood.storage.FileFormat").getDeclaredField("VERSION");
+            var version = loader.loadClass(format.versionClass()).getDeclaredField("VERSION");
             version.setAccessible(true);
             return version.getInt(null) == format.version();
         } catch (ReflectiveOperationException notThatRelease) {

@@ -143,7 +143,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Scope kept = schema.heap().scope();
         Runnable undo = kept::close;
         try {
-            View view = scope.raw().read(found);
+            View view = Format2.readHeader(schema, scope, found);
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
             String remembered = view.getString(0);
             int keysAt = declaration.length() - codec.declaration().length();

@@ -25,11 +25,24 @@ import org.junit.jupiter.api.Test;
 /** Directories that the release itself wrote under load are converted as the manual says, and all that it confirmed reads back. */
 class ConvertTest extends ClusterCase {
     private static final int NODES = 4;
-    private static final Path PROGRAM = Path.of("src/test/resources/Depot.java").toAbsolutePath();
+    private static final Path PROGRAMS = Path.of("src/test/resources").toAbsolutePath();
     private static final List<String> KINDS =
             List.of("put", "listed", "transfer", "moved", "sent", "got", "ticket", "dropped");
 
+    private static final Workload DEPOT = new Workload("Depot.java", "load", "Depot.java", KINDS, 300);
+
+    /** @param puts how many of those to wait for */
+    private record Workload(String loader, String mode, String checker, List<String> kinds, int puts) {
+        /** The release of format 2 had no transactions. So many keys split the top bucket of its hash trie. */
+        static Workload yard(String mode) {
+            List<String> kinds =
+                    KINDS.stream().filter(kind -> !kind.equals("transfer")).toList();
+            return new Workload("YardLoad.java", mode, "YardCheck.java", kinds, 400);
+        }
+    }
+
     private Path release = Path.of("");
+    private Workload workload = DEPOT;
 
     @Test
     void aClusterThatWasStoppedCleanlyIsConvertedInPlace() throws Exception {
@@ -96,6 +109,46 @@ class ConvertTest extends ClusterCase {
         startAndCheck(home());
     }
 
+    @Test
+    void oneOfTheFirstReleaseThatWasStoppedCleanlyKeepsItsCollections() throws Exception {
+        workload = Workload.yard("load");
+        loadUntil(2, () -> LocalCluster.stopAll(home()));
+        Map<String, Integer> before = nodesFiles(data(1));
+        assertTrue(before.keySet().stream().anyMatch(file -> file.startsWith("checkpoint-")), before::toString);
+        driftwood().fails("cluster up --dir cluster --memory 512m", "is in format 2", "driftwood convert");
+        driftwood().succeeds("convert --dir cluster", "format 2", "Converted");
+        assertEquals(before, nodesFiles(data(1).resolve("format-2")));
+        startAndCheck(home());
+    }
+
+    @Test
+    void oneOfTheFirstReleaseThatWasKilledIsConvertedMachineByMachine() throws Exception {
+        workload = Workload.yard("load");
+        loadUntil(2, this::killNodes);
+        Files.createDirectory(directory().resolve("surveys"));
+        for (int node = 1; node <= NODES; node++)
+            driftwood().succeeds("convert survey --data " + data(node) + " --to surveys/" + node);
+        String said = ofRelease(List.of("cluster", "up", "--dir", home().toString(), "--memory", "512m"));
+        assertTrue(said.contains("format 0"), said);
+        driftwood()
+                .succeeds(
+                        "convert plan --surveys surveys --to plan --cluster "
+                                + LocalCluster.nameOf(home()).orElseThrow(),
+                        "4 shards");
+        for (int node = 1; node <= NODES; node++)
+            driftwood().succeeds("convert apply --data " + data(node) + " --plan plan", "Converted");
+        startAndCheck(home());
+    }
+
+    @Test
+    void anObjectForWhichThereIsNoPlaceIsNamedAndNothingChanges() throws Exception {
+        workload = new Workload("YardLoad.java", "wide", "", List.of("put"), 1);
+        loadUntil(2, () -> LocalCluster.stopAll(home()));
+        Map<String, Integer> before = nodesFiles(data(1));
+        driftwood().fails("convert --dir cluster", "has 131072 long fields", "On the earlier release");
+        assertEquals(before, nodesFiles(data(1)));
+    }
+
     private Commands driftwood() {
         return new Commands(directory());
     }
@@ -146,7 +199,8 @@ class ConvertTest extends ClusterCase {
         Files.createFile(confirmed());
         Path log = directory().resolve("program.log");
         Process program = new ProcessBuilder(java(
-                        PROGRAM.toString(), List.of("load", seeds(), confirmed().toString())))
+                        PROGRAMS.resolve(workload.loader).toString(),
+                        List.of(workload.mode, seeds(), confirmed().toString())))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
@@ -156,7 +210,8 @@ class ConvertTest extends ClusterCase {
             Map<String, Long> counts = read(confirmed())
                     .lines()
                     .collect(Collectors.groupingBy(line -> line.split(" ", 2)[0], Collectors.counting()));
-            return KINDS.stream().allMatch(kind -> counts.getOrDefault(kind, 0L) >= (kind.equals("put") ? 300 : 30));
+            return workload.kinds.stream()
+                    .allMatch(kind -> counts.getOrDefault(kind, 0L) >= (kind.equals("put") ? workload.puts : 30));
         });
         end.run();
         // A message that the program has been given is its own affair, so it must have had the time to note that.
@@ -179,7 +234,7 @@ class ConvertTest extends ClusterCase {
 
     private void startAndCheck(Path converted) {
         start(new ClusterPlan(converted, NODES).basePort(lowestPort()).memory(512 << 20));
-        driftwood().runs(PROGRAM, "check " + seeds() + " " + confirmed(), "All is there.");
+        driftwood().runs(PROGRAMS.resolve(workload.checker), "check " + seeds() + " " + confirmed(), "All is there.");
         awaitMembersAgree();
     }
 
