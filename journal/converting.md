@@ -86,3 +86,11 @@ chosen copy is replayed twice. Nothing has been tuned.
 Format 3 differs from 7 in a dozen small methods. Its maps remember only the shape of a key that is a record or an enum, and not its names, so a map now opens on that shorter word too.
 
 Format 2 has [an entry of its own](format-2.md).
+
+## Directories from two stops
+
+Formats 2 and 3 have no seal. `CopyChoice` refuses a shard that has one new copy and two old ones, but shards that share no node can each be sound. The same rule on the directory's log adds only the mixtures that split the
+directory's members that way. The numbers of cycles say more: at any one moment, each shard's latest lies between the directory's last full cycle and the last that it began. `OneStop` checks both.
+It says nothing of a shard that has had no cycle, or a forced recovery, nor of two stops with no cycle between them.
+
+It was tried once on six real nodes of `1c855ed`, which form two trios, and a directory of five. With the first trio from an earlier stop, the directory's log refused it. With the second, that rule passed, and only the cycles told.

@@ -116,7 +116,9 @@ final class FormatReader {
         var state = new ReplayedDirectory();
         replay(log, state::restore, state::apply);
         writeMap(state.map(), out);
-        out.ints(state.programs());
+        out.ints(state.programs())
+                .i64(state.cycles().begun())
+                .i64(state.cycles().lastFull());
     }
 
     void describe(int shard, Description out) throws ReflectiveOperationException {

@@ -47,9 +47,10 @@ final class ReplayedShard implements AutoCloseable {
         shard.apply(entry);
     }
 
-    /** Whether it was ever used, and its {@code LooseEnds}. */
+    /** Whether it was ever used, its latest cycle, and its {@code LooseEnds}. */
     void writeSummary(Writer out) throws ReflectiveOperationException {
         out.bool(heap.allocated() > 0);
+        out.i64((long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle"));
         for (int slot = 0; slot < heap.slotCount(); slot++) if (heap.live().get(slot)) Internals.checkFits(heap, slot);
         Internals.writeOutbox(state, out);
         List<Move> shortening = Internals.moves(state).stream()
@@ -107,7 +108,9 @@ final class ReplayedShard implements AutoCloseable {
             messages.add(message);
         }
         out.channel(
-                heap.refAt(slot), (int) Images.word(channel, CAPACITY), messages.build().toArray());
+                heap.refAt(slot),
+                (int) Images.word(channel, CAPACITY),
+                messages.build().toArray());
     }
 
     @Override

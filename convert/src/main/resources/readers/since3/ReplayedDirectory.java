@@ -24,6 +24,10 @@ public final class ReplayedDirectory {
         return state.map();
     }
 
+    public CycleCounts cycles() {
+        return state.cycles();
+    }
+
     public int[] programs() {
         return state.programs.all().stream().mapToInt(each -> each.id()).toArray();
     }

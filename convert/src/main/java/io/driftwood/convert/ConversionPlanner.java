@@ -67,6 +67,10 @@ final class ConversionPlanner {
                     "a forced recovery has left something for an operator to decide. " + CopyChoice.ASK_THE_RELEASE);
         listNodes(without);
         for (int shard : shardsInUse()) choices.put(shard, choose(shard));
+        OneStop.check(
+                CopyChoice.copiesOf(Refs.DIRECTORY, byNode),
+                committedIn(Refs.DIRECTORY),
+                choices.values().stream().map(CopyChoice::copy).toList());
     }
 
     private void checkOneCluster() {
@@ -116,17 +120,21 @@ final class ConversionPlanner {
         return shards;
     }
 
-    private CopyChoice choose(int shard) {
-        // A node that has been forgotten gives no copy, but what it knows still counts.
-        List<Position> committed = surveys.stream()
+    /** A node that has been forgotten gives no copy, but what it knows still counts. */
+    private List<Position> committedIn(int group) {
+        return surveys.stream()
                 .flatMap(survey -> survey.committed().stream())
-                .filter(each -> each.group() == shard && each.position().index() > 0)
+                .filter(each -> each.group() == group && each.position().index() > 0)
                 .map(Committed::position)
                 .toList();
+    }
+
+    private CopyChoice choose(int shard) {
         ShardEntry entry = map.shard(shard);
         List<Integer> placed =
                 entry == null ? List.of() : IntStream.of(entry.nodes()).boxed().toList();
-        return CopyChoice.of(shard, byNode, committed, placed, former.epochs().getOrDefault(shard, 0));
+        return CopyChoice.of(
+                shard, byNode, committedIn(shard), placed, former.epochs().getOrDefault(shard, 0));
     }
 
     /** @param nameIfNone asked only if the cluster has had none. It may be empty too */

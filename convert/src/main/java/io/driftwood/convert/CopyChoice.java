@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy that a shard goes on from. It is the one that the release's own full-restart recovery would have taken (R4): the latest,
@@ -30,11 +31,7 @@ record CopyChoice(int node, Copy copy) {
      */
     static CopyChoice of(
             int shard, Map<Integer, Survey> byNode, List<Position> committed, List<Integer> placed, int epoch) {
-        NavigableMap<Integer, Copy> copies = new TreeMap<>();
-        byNode.forEach((node, survey) -> {
-            Copy copy = survey.copyOf(shard);
-            if (copy != null) copies.put(node, copy);
-        });
+        NavigableMap<Integer, Copy> copies = copiesOf(shard, byNode);
         // Among equals the node that should lead does the work, which spreads it evenly.
         CopyChoice best = copies.entrySet().stream()
                 .map(each -> new CopyChoice(each.getKey(), each.getValue()))
@@ -49,13 +46,7 @@ record CopyChoice(int node, Copy copy) {
                 throw refusal(shard, "had committed its entry " + known.index() + ", which none of these copies has");
             if (isOfAnotherPast(known, end)) throw refusal(shard, "has two pasts");
         }
-        // The best log's own last word on its members may be that of a deposed leader.
-        List<Position> inForce = Stream.concat(
-                        best.copy.recent().stream(), committed.stream().max(Position.ORDER).stream())
-                .filter(position -> position.epoch() == end.epoch())
-                .toList();
-        for (List<Integer> voters :
-                inForce.stream().flatMap(CopyChoice::possibleVoters).toList()) {
+        for (List<Integer> voters : possibleVoters(best.copy, committed)) {
             IntPredicate isLost =
                     node -> !copies.containsKey(node) || !copies.get(node).isWhole();
             // A power cut can leave every end in doubt, and the release then goes on. But beside a lost copy, an end
@@ -71,17 +62,32 @@ record CopyChoice(int node, Copy copy) {
                         "may have confirmed writes on nodes " + lacking
                                 + " alone, and their copies are missing or may not be whole");
         }
-        Position latest = committed.stream().max(Position.ORDER).orElse(null);
-        if (latest != null
-                && latest.epoch() == end.epoch()
-                && inForce.stream()
-                        .flatMap(CopyChoice::possibleVoters)
-                        .noneMatch(voters -> mayHaveCommitted(voters, latest, copies)))
+        Position latest = lackedByMost(best.copy, copies, committed);
+        if (latest != null)
             throw refusal(
                     shard,
                     "had committed its entry " + latest.index()
                             + ", which most of its copies lack. Some directory is from an earlier time than the rest");
         return best;
+    }
+
+    static NavigableMap<Integer, Copy> copiesOf(int group, Map<Integer, Survey> byNode) {
+        NavigableMap<Integer, Copy> copies = new TreeMap<>();
+        byNode.forEach((node, survey) -> {
+            Copy copy = survey.copyOf(group);
+            if (copy != null) copies.put(node, copy);
+        });
+        return copies;
+    }
+
+    /** The latest committed position, if too few of these copies can have it. Or null. */
+    static @Nullable Position lackedByMost(Copy best, Map<Integer, Copy> copies, List<Position> committed) {
+        return committed.stream()
+                .max(Position.ORDER)
+                .filter(latest -> latest.epoch() == best.end().epoch())
+                .filter(latest -> possibleVoters(best, committed).stream()
+                        .noneMatch(voters -> mayHaveCommitted(voters, latest, copies)))
+                .orElse(null);
     }
 
     /**
@@ -104,6 +110,14 @@ record CopyChoice(int node, Copy copy) {
         return (end.index() <= committed.index() && end.term() > committed.term())
                 || end.lineage().misses(committed.lineage(), end.index())
                 || committed.lineage().misses(end.lineage(), committed.index());
+    }
+
+    /** The best log's own last word on its members may be that of a deposed leader. */
+    private static List<List<Integer>> possibleVoters(Copy best, List<Position> committed) {
+        return Stream.concat(best.recent().stream(), committed.stream().max(Position.ORDER).stream())
+                .filter(position -> position.epoch() == best.end().epoch())
+                .flatMap(CopyChoice::possibleVoters)
+                .toList();
     }
 
     /** The first entry that the best log lacks may be a change of one voter, which is in force for its own commitment. */

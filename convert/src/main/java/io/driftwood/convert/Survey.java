@@ -62,18 +62,22 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
                     in.bool(),
                     in.list(Position::read),
                     group == Refs.DIRECTORY
-                            ? new OfDirectory(FormerMap.read(in), in.list(Reader::i32))
-                            : new OfShard(in.bool(), LooseEnds.read(in)));
+                            ? new OfDirectory(FormerMap.read(in), in.list(Reader::i32), in.i64(), in.i64())
+                            : new OfShard(in.bool(), in.i64(), LooseEnds.read(in)));
         }
     }
 
     sealed interface Content {}
 
     /** @param programs those that had neither left nor expired */
-    record OfDirectory(FormerMap map, List<Integer> programs) implements Content {}
+    record OfDirectory(FormerMap map, List<Integer> programs, long lastBegunCycle, long lastFullCycle)
+            implements Content {}
 
-    /** @param wasUsed whether it has ever had an object */
-    record OfShard(boolean wasUsed, LooseEnds looseEnds) implements Content {}
+    /**
+     * @param wasUsed whether it has ever had an object
+     * @param cycle the latest that it has taken part in, or 0
+     */
+    record OfShard(boolean wasUsed, long cycle, LooseEnds looseEnds) implements Content {}
 
     /**
      * @param epochs how often each shard has been forced on

@@ -1,0 +1,78 @@
+package io.driftwood.convert;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.convert.Survey.Content;
+import io.driftwood.convert.Survey.Copy;
+import io.driftwood.convert.Survey.OfDirectory;
+import io.driftwood.convert.Survey.OfShard;
+import io.driftwood.convert.Survey.Position;
+import io.driftwood.raft.config.Lineage;
+import io.driftwood.wire.ClusterMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Shards that share no node may each be sound, and still be from different stops. */
+class OneStopTest {
+    private static final int LAST_FULL_CYCLE = 8;
+    private static final int LAST_BEGUN_CYCLE = 10;
+
+    private final Map<Integer, Copy> directory =
+            new TreeMap<>(Map.of(1, directoryAt(50), 2, directoryAt(50), 3, directoryAt(20)));
+
+    private static Position at(int epoch, long index) {
+        return new Position(epoch, 1, index, Lineage.NONE, List.of(1, 2, 3), List.of());
+    }
+
+    private static Copy copy(int group, Position end, Content content) {
+        return new Copy(group, true, false, List.of(end), content);
+    }
+
+    private static Copy directoryAt(long index) {
+        return copy(
+                0,
+                at(0, index),
+                new OfDirectory(
+                        new Survey.FormerMap(ClusterMap.EMPTY, Map.of(), false, false),
+                        List.of(),
+                        LAST_BEGUN_CYCLE,
+                        LAST_FULL_CYCLE));
+    }
+
+    private void check(int epoch, long cycle) {
+        Copy shard = copy(1, at(epoch, 7), new OfShard(true, cycle, LooseEnds.of(List.of())));
+        OneStop.check(directory, List.of(at(0, 50)), List.of(shard));
+    }
+
+    private void assertRefused(long cycle, String why) {
+        String said = String.valueOf(
+                assertThrows(ConversionException.class, () -> check(0, cycle)).getMessage());
+        assertTrue(said.contains(why), said);
+    }
+
+    @Test
+    void aShardMustLieBetweenTheLastFullCycleAndTheLastThatBegan() {
+        assertDoesNotThrow(() -> check(0, LAST_FULL_CYCLE));
+        assertDoesNotThrow(() -> check(0, LAST_BEGUN_CYCLE));
+        assertRefused(LAST_FULL_CYCLE - 1, "every shard complete 8");
+        assertRefused(LAST_BEGUN_CYCLE + 1, "has begun only 10");
+    }
+
+    @Test
+    void aNewShardAForcedOneAndAMissingCopyOfTheDirectoryProveNothing() {
+        assertDoesNotThrow(() -> check(0, 0));
+        assertDoesNotThrow(() -> check(1, LAST_FULL_CYCLE - 1));
+        directory.remove(2);
+        assertDoesNotThrow(() -> check(0, LAST_BEGUN_CYCLE + 1));
+    }
+
+    @Test
+    void mostCopiesOfTheDirectoryMustHaveWhatItCommitted() {
+        directory.put(2, directoryAt(20));
+        assertRefused(LAST_FULL_CYCLE, "which most of its copies lack");
+    }
+}
