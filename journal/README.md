@@ -69,6 +69,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Converting stored data](converting.md) | The release's own jars replay each copy, and describe it in a form that is free of any layout | Replaying old entries in the node tied every later change to every earlier format |
 | [The first release's data](format-2.md) | `convert` brings the shards over, and the client migrates each collection when it is first opened | A map's entries change shards, and a conversion sees one shard at a time |
 | [Backing up a running cluster](online-backup.md) | Hold every shard's writes for one round trip, and copy a checkpoint of that instant | It needs no number in any frame, and keeps causes that pass between programs |
+| [Undoing a change to a root](protected-roots.md) | A protected root pins its former targets, and a program puts one back by a ticket | A put-back is then an ordinary change of a root, and needs no rule of its own |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
 | [Rolling upgrades](rolling-upgrades.md) | One version is in force for the wire and the logs. An operator raises it, and each group switches in its own log | Every release so far had stopped every node and program |

@@ -124,6 +124,8 @@ public final class Foundings {
 
     private static String holder(Referrer referrer) {
         if (referrer.kind() == Referrer.Kind.ROOT) return "the named root \"" + Table.printable(referrer.name()) + "\"";
+        if (referrer.kind() == Referrer.Kind.FORMER_ROOT)
+            return "the protected root \"" + Table.printable(referrer.name()) + "\", as a former target";
         if (referrer.kind() == Referrer.Kind.TICKET) return "a ticket";
         String part = Types.partOfCollection(referrer.type());
         return "reference " + referrer.field() + " of " + Refs.format(referrer.holder())

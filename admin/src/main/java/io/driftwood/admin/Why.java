@@ -34,6 +34,7 @@ public final class Why {
 
     private static final List<Referrer.Kind> LASTING_FIRST = List.of(
             Referrer.Kind.ROOT,
+            Referrer.Kind.FORMER_ROOT,
             Referrer.Kind.TICKET,
             Referrer.Kind.PROGRAM,
             Referrer.Kind.MIGRATION,
@@ -188,6 +189,7 @@ public final class Why {
         return Table.printable(
                 switch (referrer.kind()) {
                     case ROOT -> "the named root \"" + referrer.name() + "\"";
+                    case FORMER_ROOT -> "the protected root \"" + referrer.name() + "\", as a former target";
                     case TICKET -> "a ticket that has not been redeemed";
                     case MIGRATION -> "a migration that is under way";
                     case TRANSACTION -> "a transaction that is under way";

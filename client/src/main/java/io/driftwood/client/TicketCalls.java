@@ -6,13 +6,11 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
+import io.driftwood.wire.TicketLayout;
 import java.time.Duration;
 
-/** A ticket's bytes are {@code cluster:i64 shard:u16 number:i64}: they name a pin at the object's home (T2). */
+/** A program's ticket names a pin at the object's home (T2). */
 final class TicketCalls {
-    private static final int BYTES = 18;
-
     private TicketCalls() {}
 
     static CallFuture<byte[]> issue(HandleOwner owner, long timeoutNs, Ref object, Duration life) {
@@ -23,17 +21,15 @@ final class TicketCalls {
         call.begin(Op.ISSUE_TICKET).value(object);
         call.numberAt = call.ops.reserve(8);
         call.ops.i64(lifeMs);
-        return call.send(call.expect((self, in) -> new Writer(BYTES)
-                .i64(owner.engine.cluster())
-                .u16(shard)
-                .i64(Bytes.i64(call.ops.array(), call.numberAt))
-                .toArray()));
+        return call.send(call.expect((self, in) ->
+                TicketLayout.of(owner.engine.cluster(), shard, Bytes.i64(call.ops.array(), call.numberAt))));
     }
 
     static CallFuture<Ref> redeem(ClientCall call, byte[] ticket) {
         Reader in = Reader.of(ticket);
         // A ticket outlives a restore if it is in the backup. If it was issued later, no pin has its random number.
-        if (ticket.length != BYTES || ClusterMap.origin(in.i64()) != ClusterMap.origin(call.owner.engine.cluster()))
+        if (ticket.length != TicketLayout.BYTES
+                || ClusterMap.origin(in.i64()) != ClusterMap.origin(call.owner.engine.cluster()))
             throw new BadArgumentException("these bytes are not a ticket of this cluster");
         // The shard exists, even if this program's map is too old to show it.
         call.where(new Where(Where.Kind.HOME, Refs.of(in.u16(), 0, 0)));

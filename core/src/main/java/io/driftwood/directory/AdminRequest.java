@@ -22,9 +22,12 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         long id = request.id();
         AdminCommand command = AdminCommand.of(request.command());
         String text = new String(request.arguments(), StandardCharsets.UTF_8).strip();
-        // Thousands of questions may wait at the coordinator, so only a search or a step of a salvage, which are never
+        // Thousands of questions may wait at the coordinator, so only a search, a command for the roots or a step of a
+        // salvage, which are never
         // queued, may be long.
-        Limit limit = command == AdminCommand.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
+        Limit limit = command == AdminCommand.REFERRERS || command == AdminCommand.ROOTS
+                ? Limit.SEARCH_CHARS
+                : Limit.COMMAND_CHARS;
         String error;
         if (command == null) error = "This node does not know that command.";
         else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
@@ -62,6 +65,7 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
     /** Whether it is for this node's member of the shard that its first word names. */
     public boolean isForShard() {
         return command == AdminCommand.REFERRERS
+                || command == AdminCommand.ROOTS
                 || command == AdminCommand.OBJECT
                 || (command == AdminCommand.BACKUP && !arguments.isEmpty());
     }

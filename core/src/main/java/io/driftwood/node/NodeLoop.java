@@ -25,6 +25,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.FenceMessage;
@@ -209,10 +210,17 @@ final class NodeLoop implements LoopView {
     private void handleShardQuery(AdminRequest request) {
         Shard shard = ledShard(request.number());
         if (shard == null) {
-            request.refuse("This node does not lead shard " + request.argument(0) + ".");
+            request.refuse(AdminCommand.NOT_THE_LEADER + request.argument(0) + ".");
             return;
         }
         try {
+            if (request.command() == AdminCommand.ROOTS) {
+                shard.command(
+                        RootCommand.parse(request.argument(1)),
+                        status -> request.answer(status::write),
+                        request::refuse);
+                return;
+            }
             long[] targets =
                     request.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
             if (request.command() == AdminCommand.OBJECT) showObject(request, shard, targets);

@@ -74,6 +74,7 @@ final class FoundingScan {
         resendNs = context.settings().resendNs() / 2;
         if (isPruning() || !routes.map().ancestry().hasLoss()) return;
         state.pins.forEachRoot((name, ref) -> pins.add(Referrer.root(ref, Referrer.Kind.ROOT, 0, name)));
+        state.pins.forEachFormerTarget((name, ref) -> pins.add(Referrer.root(ref, Referrer.Kind.FORMER_ROOT, 0, name)));
         // A ticket's number is all that it takes to redeem it, so that is not shown.
         state.pins.forEachTicket(ticket -> pins.add(Referrer.root(ticket.ref(), Referrer.Kind.TICKET, 0, "")));
     }

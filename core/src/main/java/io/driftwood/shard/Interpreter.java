@@ -32,6 +32,7 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -429,10 +430,10 @@ final class Interpreter {
         long ref = operands.value(in);
         if (op != Op.SET_ROOT) results.ref(old);
         if (!matches || ref == old) return;
+        roots.protection.checkRoomFor(Map.of(name, ref));
         roots.checkChangeable(name, ignoresClaims);
         if (old == Refs.NULL) roots.checkRoomFor(1);
-        roots.set(name, ref);
-        mutator.onRollback(() -> state.pins.setRoot(name, old));
+        mutator.onRollback(roots.set(name, ref, program));
     }
 
     private void issueTicket(long ref) {

@@ -36,7 +36,9 @@ enum RecordKind implements Coded {
     /** A list of the blanks and forwarders that a founding frees. */
     PRUNE(21),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
-    PROTOCOL(30);
+    PROTOCOL(30),
+    /** An operator's {@link io.driftwood.wire.RootCommand}. */
+    ROOT_COMMAND(22);
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -71,6 +71,7 @@ final class Referrers {
         field = 0;
         for (int program : unlisted) found.add(Referrer.root(Refs.NULL, Referrer.Kind.UNLISTED_PROGRAM, program, ""));
         state.pins.forEachRoot((name, ref) -> offer(ref, Referrer.Kind.ROOT, 0, name));
+        state.pins.forEachFormerTarget((name, ref) -> offer(ref, Referrer.Kind.FORMER_ROOT, 0, name));
         state.pins.forEachTicket(ticket -> offer(ticket.ref(), Referrer.Kind.TICKET, ticket.number(), ""));
         state.outgoing.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.incoming.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));

@@ -19,6 +19,8 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RootCommand;
+import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
@@ -104,6 +106,12 @@ public final class Shard implements StateMachine {
         });
     }
 
+    /** Takes an operator's command for the named roots. A member that does not lead never answers. */
+    public void command(RootCommand command, Consumer<RootsStatus> answer, Consumer<String> refusal) {
+        if (command.kind() == RootCommand.Kind.LIST) whenConfirmed(term -> answer.accept(term.rootsStatus()));
+        else if (leader != null) leader.command(command, answer, refusal);
+    }
+
     private boolean isBlank(long ref) {
         return state.heap.type(Refs.slot(ref)) == ObjectLayout.BLANK;
     }
@@ -184,6 +192,7 @@ public final class Shard implements StateMachine {
     private void endEntry() {
         unappliedBytes = 0;
         if (leader == null) return;
+        leader.rootChanges.logNewChanges();
         leader.log.applied();
         leader.handler.watches.applied();
     }
@@ -205,6 +214,7 @@ public final class Shard implements StateMachine {
             case PROTOCOL -> state.switchTo(record.u16());
             case PEERS -> state.peers.read(record);
             case ENTER_STEP -> state.founding.enter(record, state);
+            case ROOT_COMMAND -> state.roots.protection.apply(RootCommand.read(record));
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i64());
@@ -364,9 +374,14 @@ public final class Shard implements StateMachine {
         state.heap.copyImage(Refs.slot(ref), out);
     }
 
+    public long root(String name) {
+        return state.pins.root(name);
+    }
+
     public long[] pins() {
         LongArrayList pins = new LongArrayList();
         state.pins.forEachRoot((_, ref) -> pins.addLong(ref));
+        state.pins.forEachFormerTarget((_, ref) -> pins.addLong(ref));
         state.pins.forEachTicket(ticket -> pins.addLong(ticket.ref()));
         state.forEachTransitPin(pins::addLong);
         return pins.toLongArray();

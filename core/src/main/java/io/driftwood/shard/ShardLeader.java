@@ -10,10 +10,13 @@ import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.shard.access.LeaseTable;
 import io.driftwood.shard.access.Pins;
+import io.driftwood.shard.access.RootProtection;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RootCommand;
+import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
@@ -26,12 +29,18 @@ import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.ShortcutMessage;
 import io.driftwood.wire.message.StepMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
 final class ShardLeader {
-    /** While there are tickets or timed leases the clock goes into the log this often, so that a failover loses little of it. */
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
+
+    /** While there are timed pins or leases the clock goes into the log this often, so that a failover loses little of it. */
     private static final long CLOCK_PERIOD_MS = 5_000;
 
     private static final int MAX_IDLE_BYTES = 64 << 10;
@@ -67,6 +76,7 @@ final class ShardLeader {
     final ProposalBatcher log;
     final LeaderCollector collector;
     final RequestHandler handler;
+    final RootChangeLogger rootChanges;
 
     ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context, ShardTimes times) {
         this.state = state;
@@ -91,6 +101,7 @@ final class ShardLeader {
         this.stuckMoves = new StuckMoves(state, log, startNs);
 
         this.founding = new FoundingSteps(state, log, context);
+        this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -151,6 +162,27 @@ final class ShardLeader {
             }
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    RootsStatus rootsStatus() {
+        return state.roots.protection.status(clockMs());
+    }
+
+    /** If the log has no room just now, the operator asks again. */
+    void command(RootCommand command, Consumer<RootsStatus> answer, Consumer<String> refusal) {
+        Writer record = new Writer();
+        command.write(record);
+        if (!log.admitsWaiter(Priority.SMALL) || !log.add(RecordKind.ROOT_COMMAND, Reader.of(record.toArray()))) return;
+        log.afterApply(() -> {
+            RootProtection protection = state.roots.protection;
+            if (protection.isDone(command)) {
+                rootChanges.log(command);
+                answer.accept(rootsStatus());
+            } else {
+                refusal.accept(Objects.requireNonNullElse(
+                        protection.obstacleTo(command), "the root has just changed. Try again"));
+            }
+        });
     }
 
     private void marked(Link from, ShardMarkMessage marks) {
@@ -268,9 +300,10 @@ final class ShardLeader {
     private void keepTime() {
         Pins.Ticket ticket = state.pins.nextToEnd();
         LeaseTable.CellLease lease = state.channels.leases.nextToEnd();
-        if (ticket == null && lease == null) return;
         long endMs = Math.min(
                 ticket == null ? Long.MAX_VALUE : ticket.endMs(), lease == null ? Long.MAX_VALUE : lease.endMs());
+        endMs = Math.min(endMs, state.pins.former.nextEndMs());
+        if (endMs == Long.MAX_VALUE) return;
         long leftMs = Math.min(endMs + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
         if (leftMs <= 0) log.proposeClock();
         else alarm.ringWithin(leftMs * 1_000_000, loop.nanoTime());

@@ -92,6 +92,7 @@ final class ShardState implements RootProvider {
         claims.expire(clockMs);
         roots.delegated.beginEntry(clockMs);
         channels.endLeasesDueBy(clockMs);
+        roots.protection.beginEntry(clockMs);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
             if (ticket == null || ticket.endMs() >= clockMs) break;
@@ -145,6 +146,7 @@ final class ShardState implements RootProvider {
         heap.writeHead(out.next().u16(protocol).i64(entries).i64(clockMs));
         collector.write(out);
         pins.write(out.next());
+        roots.protection.write(out.next());
         outgoing.write(out.next());
         incoming.write(out.next());
         sessions.write(out);
@@ -166,6 +168,7 @@ final class ShardState implements RootProvider {
         heap.readHead(in);
         collector.read(in);
         pins.read(in);
+        roots.protection.read(in);
         outgoing.read(in);
         incoming.read(in);
         sessions.read(in);

@@ -39,6 +39,7 @@ public final class Simulation {
     /** One seed in so many has a rolling upgrade, unless it ends by founding another cluster. */
     private static final int UPGRADE_EVERY = 3;
 
+    private static final int PROTECTED_ROOT_PERCENT = 25;
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
 
@@ -89,6 +90,7 @@ public final class Simulation {
                 ? new FoundingScene(world, net, random.split(), cluster, shadows, plan.latencyNs())
                 : null;
         if (random.chance(SEVERAL_LOOPS_PERCENT)) workload.useSeveralLoops(random.split());
+        if (collections == null && random.chance(PROTECTED_ROOT_PERCENT)) workload.beginProtecting(random.split());
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 

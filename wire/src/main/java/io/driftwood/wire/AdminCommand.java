@@ -56,10 +56,15 @@ public enum AdminCommand {
     SALVAGE(true),
     /** One step of a backup, which only {@code driftwood backup} speaks. With no arguments it answers the cluster's name and its latest map. */
     BACKUP(true),
+    /** {@code SHARD WORD}, asked of the leader of the roots' shard: carries out a {@link RootCommand}, and answers a {@link RootsStatus}. */
+    ROOTS(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
     REFERRERS(true),
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
     OBJECT(true);
+
+    /** How a refusal begins, if a question for a shard was put to another node than its leader. */
+    public static final String NOT_THE_LEADER = "This node does not lead shard ";
 
     /** How a refusal of {@link #OBJECT} begins, if the object is not in the heap. */
     public static final String NO_SUCH_OBJECT = "There is no such object. It may have been freed.";

@@ -31,6 +31,11 @@ public enum Limit {
 
     ROOT_NAME_BYTES(256, "bytes in a root's name"),
     ROOTS(1 << 14, "named roots"),
+    PROTECTED_ROOTS(1024, "protected roots"),
+    FORMER_TARGETS(256, "former targets kept for a root"),
+    FORMER_TARGETS_OF_ALL(4096, "former targets kept for all roots"),
+    KEEP_SECONDS(30 * 86_400, "seconds for which a former target is kept"),
+    ROOT_CHANGES(1024, "roots whose latest change is remembered"),
     LISTED_ROOTS(1024, "roots listed by a call"),
     /** For each token. The words are in recorded replies, so an old log must give the same. */
     TICKETS(1 << 14, "unredeemed tickets on a shard"),

@@ -22,7 +22,9 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
         /** An object on its way to another shard points to it, or a prepared transaction will store it. */
         TRANSACTION(5),
         /** A program whose latest report was too long to keep. It has no target, and may hold any. */
-        UNLISTED_PROGRAM(6);
+        UNLISTED_PROGRAM(6),
+        /** A protected root that used to point to it. */
+        FORMER_ROOT(7);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 

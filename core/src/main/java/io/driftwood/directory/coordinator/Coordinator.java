@@ -267,7 +267,7 @@ public final class Coordinator {
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
             case SALVAGE -> request.refuse("That is a question for each node.");
-            case REFERRERS, OBJECT, BACKUP -> request.refuse("That is a question for a shard.");
+            case ROOTS, REFERRERS, OBJECT, BACKUP -> request.refuse("That is a question for a shard.");
         }
     }
 

@@ -128,6 +128,9 @@ final class LeaseManager {
             proposals.commit(new DirectoryRecord.AddProgram(nonce, name, token, from.newestVersion(), range), () -> {
                 joining.remove(nonce);
                 joiningWithToken.merge(token, -1, Integer::sum);
+                // Other lines, such as that for a root which was removed, have only its id, and outlast the program.
+                ProgramTable.ProgramEntry joined = state.programs.joinedWith(nonce);
+                if (joined != null) LOG.info("Program {} ({}) has joined, as {}", joined.id(), joined.name(), from);
                 sendJoined(from, nonce);
             });
         }

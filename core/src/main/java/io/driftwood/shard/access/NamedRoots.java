@@ -1,5 +1,6 @@
 package io.driftwood.shard.access;
 
+import static io.driftwood.wire.Invariants.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.driftwood.gc.SatbBarrier;
@@ -12,6 +13,7 @@ import io.driftwood.wire.Utf8;
 /** What a request may do to the named roots. {@link Pins} keeps them. */
 public final class NamedRoots {
     public final DelegatedRoots delegated = new DelegatedRoots();
+    public final RootProtection protection;
 
     private final int shard;
     private final Pins pins;
@@ -27,6 +29,7 @@ public final class NamedRoots {
         this.locks = locks;
         this.claims = claims;
         this.barrier = barrier;
+        this.protection = new RootProtection(pins, barrier);
     }
 
     public static String readName(Reader in) {
@@ -66,9 +69,16 @@ public final class NamedRoots {
             throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
     }
 
-    /** Null removes the root. */
-    public void set(String name, long ref) {
-        barrier.onUnpin(pins.root(name));
+    /** Gives the root another target, or with null removes it. Returns what takes that back. */
+    public Runnable set(String name, long ref, int program) {
+        long old = pins.root(name);
+        check(ref != old, "a root's target is never among its former ones");
+        Runnable undoProtection = protection.changing(name, old, ref, program);
+        barrier.onUnpin(old);
         pins.setRoot(name, ref);
+        return () -> {
+            pins.setRoot(name, old);
+            undoProtection.run();
+        };
     }
 }

@@ -6,6 +6,7 @@ import io.driftwood.gc.RootProvider;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RootsStatus.Kept;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,12 +18,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Named roots and tickets: the roots that programs keep in a shard. */
+/** Named roots, the former targets of protected ones, and tickets: the roots that programs keep in a shard. */
 public final class Pins {
     static final int MAX_NAME_BYTES = Limit.ROOT_NAME_BYTES.max();
     static final int MAX_ROOTS = Limit.ROOTS.max();
     public static final int NO_TOKEN = 0;
     private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE, NO_TOKEN);
+
+    public final FormerTargets former = new FormerTargets();
 
     private final TreeMap<String, Long> roots = new TreeMap<>();
     private final Map<Long, Ticket> tickets = new HashMap<>();
@@ -64,8 +67,14 @@ public final class Pins {
 
     /** Promise 15: a ticket outlasts its issuer, so no one token may take all the places. */
     public void checkRoomForTicket(int token) {
-        if (countByToken.getOrDefault(token, 0) >= Limit.TICKETS.max()) throw RequestFailure.busy(Limit.TICKETS);
-        if (tickets.size() >= Limit.TICKETS_OF_ALL.max()) throw RequestFailure.busy(Limit.TICKETS_OF_ALL);
+        Limit limit = ticketLimitReachedBy(token);
+        if (limit != null) throw RequestFailure.busy(limit);
+    }
+
+    @Nullable
+    Limit ticketLimitReachedBy(int token) {
+        if (countByToken.getOrDefault(token, 0) >= Limit.TICKETS.max()) return Limit.TICKETS;
+        return tickets.size() >= Limit.TICKETS_OF_ALL.max() ? Limit.TICKETS_OF_ALL : null;
     }
 
     public void add(Ticket ticket) {
@@ -89,6 +98,7 @@ public final class Pins {
         /** No name is empty. Null once it is past the roots. */
         private @Nullable String afterName = "";
 
+        private @Nullable Kept afterKept;
         private Ticket afterTicket = BEFORE_ALL;
 
         /** New tickets mostly end later, so without this it might chase them for ever. */
@@ -105,6 +115,11 @@ public final class Pins {
                 }
                 afterName = null;
             }
+            for (Kept kept : former.after(afterKept)) {
+                afterKept = kept;
+                refs[count++] = kept.change().former();
+                if (count == most) return count;
+            }
             for (Ticket ticket : byEnd.subSet(afterTicket, false, lastTicket, true)) {
                 afterTicket = ticket;
                 refs[count++] = ticket.ref();
@@ -118,13 +133,19 @@ public final class Pins {
         roots.forEach(root);
     }
 
+    /** With the name of the root that it is kept for. */
+    public void forEachFormerTarget(BiConsumer<String, Long> target) {
+        for (Kept kept : former.all())
+            target.accept(kept.change().name(), kept.change().former());
+    }
+
     public void forEachTicket(Consumer<Ticket> ticket) {
         byEnd.forEach(ticket);
     }
 
     /** About what {@link #write} would take. It only reads counters. */
     public long bytes() {
-        return rootBytes + (3L * Long.BYTES + Integer.BYTES) * tickets.size();
+        return rootBytes + former.bytes() + (3L * Long.BYTES + Integer.BYTES) * tickets.size();
     }
 
     public void write(Writer out) {
@@ -135,10 +156,12 @@ public final class Pins {
                         .i64(ticket.ref())
                         .i64(ticket.endMs())
                         .i32(ticket.token()));
+        former.write(out);
     }
 
     public void read(Reader in) {
         for (int left = in.count(12); left > 0; left--) setRoot(in.string(), in.i64());
         for (int left = in.count(28); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64(), in.i32()));
+        former.read(in);
     }
 }

@@ -93,7 +93,7 @@ public final class Commits {
             return false;
         }
         likelyLosers.committed();
-        applyAtHome(in.array());
+        applyAtHome(in.array(), program);
         return true;
     }
 
@@ -117,7 +117,7 @@ public final class Commits {
         int[] participants = readParticipants(in);
         if (!checkAtHome(in, id.program())) return false;
         home.checkCommit(id, participants);
-        applyAtHome(in.array());
+        applyAtHome(in.array(), id.program());
         home.commit(id, participants);
         return true;
     }
@@ -159,11 +159,11 @@ public final class Commits {
         mutator.checkRoomFor(edits.growthBytes() + puts.growthBytes() + (long) CELL_BYTES * edits.sends());
     }
 
-    private void applyAtHome(byte[] request) {
+    private void applyAtHome(byte[] request, int program) {
         puts.apply(request);
         if (edits.sends() > 0) writer.makeCells(edits.effects);
         writer.apply(edits.effects);
-        edits.applyRoots();
+        edits.applyRoots(program);
     }
 
     /** X5. Nobody can reach the new objects before the commit, so they are made now, and an abort leaves them as garbage. */

@@ -114,8 +114,8 @@ final class Edits {
     }
 
     /** Named roots change only at the home, so they are no {@link Effects}. */
-    void applyRoots() {
-        if (!newRoots.isEmpty()) newRoots.forEach(roots::set);
+    void applyRoots(int program) {
+        if (!newRoots.isEmpty()) newRoots.forEach((name, ref) -> roots.set(name, ref, program));
     }
 
     /** A node has many shards, so none keeps the buffers of its largest request. */
@@ -384,6 +384,7 @@ final class Edits {
 
     private void checkRoots() {
         newRoots.entrySet().removeIf(root -> root.getValue() == roots.get(root.getKey()));
+        roots.protection.checkRoomFor(newRoots);
         int more = 0;
         for (Map.Entry<String, Long> root : newRoots.entrySet()) {
             roots.checkChangeable(root.getKey(), ignoresClaims);

@@ -25,8 +25,12 @@ public final class SimulatedOperator implements Actor {
     private long asked;
 
     public SimulatedOperator(Cluster cluster, SimulatedNetwork net, SeededRandom random) {
+        this("operator", cluster, net, random);
+    }
+
+    public SimulatedOperator(String host, Cluster cluster, SimulatedNetwork net, SeededRandom random) {
         this.cluster = cluster;
-        this.process = net.addHost("operator", Link.Role.OPERATOR).start(random);
+        this.process = net.addHost(host, Link.Role.OPERATOR).start(random);
         process.begin(this, () -> {});
     }
 

@@ -8,6 +8,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ExternalRoots;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.world.FrameInFlight;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The programs of one run. Each that ends is replaced. */
 public final class Workload implements ExternalRoots {
@@ -54,6 +56,7 @@ public final class Workload implements ExternalRoots {
     private final boolean playsPlans;
 
     private Consumer<SimulatedProgram> onJoin = _ -> {};
+    private @Nullable ProtectedRootWorkload protectedRoot;
     private boolean stopped;
     private boolean audited;
 
@@ -116,6 +119,21 @@ public final class Workload implements ExternalRoots {
             if (stopped) return;
             relinking.playInOneOf(programs());
             relinkLater(relinking);
+        });
+    }
+
+    /** From now on an operator also protects a root, which the programs change. */
+    public void beginProtecting(SeededRandom luck) {
+        protectedRoot = new ProtectedRootWorkload(
+                context, new SimulatedOperator("protector", cluster, net, luck.split()), luck);
+        changeLater(protectedRoot);
+    }
+
+    private void changeLater(ProtectedRootWorkload root) {
+        world.after(root.nextGapNs(), () -> {
+            if (stopped) return;
+            root.playInOneOf(programs());
+            changeLater(root);
         });
     }
 
@@ -199,6 +217,7 @@ public final class Workload implements ExternalRoots {
     /** No more calls are begun, and no more programs. */
     public void stop() {
         stopped = true;
+        if (protectedRoot != null) protectedRoot.stop();
         pacers.values().forEach(CallPacer::stop);
     }
 
@@ -236,6 +255,7 @@ public final class Workload implements ExternalRoots {
 
     /** Whether a root or a ticket of this workload could still pin the object. */
     public boolean mayBePinned(long ref) {
+        if (protectedRoot != null && protectedRoot.mayBePinned(ref)) return true;
         return fixtures.includes(ref) || ledgers.mayBePinned(ref) || shellGame.mayBePinned(ref);
     }
 
