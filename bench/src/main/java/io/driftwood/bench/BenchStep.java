@@ -8,8 +8,12 @@ import io.driftwood.bench.load.LoadSpec;
  *
  * @param cycles it ends once it has spanned so many, if that is before its seconds are up
  * @param hurry whether each cycle is asked for as soon as the last has ended
+ * @param orders for bookings, or 0 for as many as the main run has
  */
-record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean hurry) {
+record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean hurry, int vessels, long orders) {
+    /** The audit reads them in one transaction. */
+    private static final int MAX_VESSELS = 4000;
+
     /** Takes words such as {@code rate=50000,seconds=60,scatter}. */
     static BenchStep parse(String text) {
         LoadSpec.Kind kind = LoadSpec.Kind.REPLANS;
@@ -20,6 +24,8 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         long cycles = Long.MAX_VALUE;
         boolean hurry = false;
         boolean blocks = false;
+        int vessels = 200;
+        long orders = 0;
         for (String word : text.split(",", -1)) {
             String[] parts = word.split("=", 2);
             switch (parts[0]) {
@@ -31,16 +37,22 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
                 case "scatter" -> kind = LoadSpec.Kind.SCATTERED_REPLANS;
                 case "owners" -> kind = LoadSpec.Kind.OWNED_REPLANS;
                 case "shell-game" -> kind = LoadSpec.Kind.SHELL_GAME;
+                case "bookings" -> kind = LoadSpec.Kind.BOOKINGS;
+                case "vessels" -> vessels = number(parts);
+                case "orders" -> orders = number(parts);
                 case "blocking" -> blocks = true;
                 case "hurry" -> hurry = true;
                 default -> throw new CommandException("a step can't have '" + word + "': see docs/benchmark.md");
             }
         }
         if (rate == 0) throw new CommandException("the step '" + text + "' needs a rate, as in rate=50000");
+        if (vessels < 2 || vessels > MAX_VESSELS)
+            throw new CommandException("a step can have from 2 to " + MAX_VESSELS + " vessels");
         var surge = surgeRate == 0
                 ? LoadSpec.Surge.NONE
                 : new LoadSpec.Surge(surgeRate, warmUpS + seconds / 3, warmUpS + 2 * seconds / 3);
-        return new BenchStep(text, new LoadSpec(kind, rate, warmUpS, surge, blocks), seconds, cycles, hurry);
+        return new BenchStep(
+                text, new LoadSpec(kind, rate, warmUpS, surge, blocks), seconds, cycles, hurry, vessels, orders);
     }
 
     static int number(String[] parts) {

@@ -5,6 +5,7 @@ import io.driftwood.admin.CommandException;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.audit.Audit;
 import io.driftwood.bench.audit.AuditFindings;
+import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.audit.LongChain;
 import io.driftwood.bench.audit.ShellGameLoad;
 import io.driftwood.bench.audit.ShellGameLoad.Census;
@@ -16,6 +17,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Retry;
+import io.driftwood.freight.Share;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.io.PrintWriter;
@@ -166,9 +168,11 @@ final class Job implements LoadDriver.Observer {
 
     Trial trial(BenchStep step, Predicate<SecondStats> goOn) throws InterruptedException {
         monitor.hurry(step.hurry());
-        Trial trial = step.task().kind() == LoadSpec.Kind.SHELL_GAME
-                ? play(step.task(), goOn)
-                : trial(step.task(), live, goOn);
+        Trial trial = switch (step.task().kind()) {
+            case SHELL_GAME -> play(step.task(), goOn);
+            case BOOKINGS -> book(step, goOn);
+            default -> trial(step.task(), live, goOn);
+        };
         monitor.hurry(false);
         return trial;
     }
@@ -180,6 +184,22 @@ final class Job implements LoadDriver.Observer {
     /** A connection that makes objects keeps some blanks for a while, which would spoil the count at the end. */
     private Driftwood connectBuilder() {
         return Driftwood.connect(PlannerProcesses.connection(seeds, credentials).name("builder"));
+    }
+
+    private Trial book(BenchStep step, Predicate<SecondStats> goOn) throws InterruptedException {
+        String root = options.name + "/bookings";
+        long orders = step.orders() > 0 ? step.orders() : workload().orders();
+        try (Driftwood builder = connectBuilder()) {
+            BookingLoad.create(builder, root, options.seed, orders, step.vessels());
+            driver.joinBookings(root);
+            Trial trial = trial(step.task(), live + orders * FreightWorkload.OBJECTS_PER_ORDER, goOn);
+            try (BookingLoad auditor = new BookingLoad(builder, root, Share.ALL, 0)) {
+                out.println(driver.leaveBookings(auditor));
+            }
+            return trial;
+        } finally {
+            removeRoot(root);
+        }
     }
 
     private Trial play(LoadSpec task, Predicate<SecondStats> goOn) throws InterruptedException {

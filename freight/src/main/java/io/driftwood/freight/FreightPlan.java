@@ -42,7 +42,7 @@ public record FreightPlan(
         return plan;
     }
 
-    private static <T, U> Snapshot<U> follow(long number, Snapshot<T> parent, Field<T, Handle<U>> field) {
+    static <T, U> Snapshot<U> follow(long number, Snapshot<T> parent, Field<T, Handle<U>> field) {
         Snapshot<U> child = parent.follow(field);
         if (child == null) throw new WrongAnswerException(number, field + " is null in " + parent);
         return child;

@@ -73,7 +73,7 @@ public final class OrderBook implements AutoCloseable {
                     .flatMap(node -> node.shards().stream())
                     .mapToInt(id -> id)
                     .toArray();
-            int pageSize = Math.clamp(workload.orders() / PAGES_PER_SHARD / shards.length, 1, LARGEST_PAGE);
+            int pageSize = pageSize(workload.orders(), shards.length);
             Schema schema = declare(heap);
             try (TypedScope scope = schema.scope();
                     HeapList<Order> orders = HeapList.create(schema, Order.class, workload.orders(), pageSize);
@@ -93,6 +93,10 @@ public final class OrderBook implements AutoCloseable {
             }
         });
         return open(heap, name);
+    }
+
+    static int pageSize(long orders, int shards) {
+        return Math.clamp(orders / PAGES_PER_SHARD / shards, 1, LARGEST_PAGE);
     }
 
     public static OrderBook open(Driftwood heap, String name) {

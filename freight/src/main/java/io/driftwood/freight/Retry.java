@@ -66,7 +66,7 @@ public final class Retry {
     }
 
     /** What to throw from a future's callback. It would wrap anything else, with a stack trace that an overload can't afford. */
-    static CompletionException passedOn(Throwable failure) {
+    public static CompletionException passedOn(Throwable failure) {
         return new CompletionException(null, cause(failure)) {
             @Override
             public synchronized Throwable fillInStackTrace() {

@@ -10,5 +10,7 @@
  *
  * A replan builds six new objects and points the order at them. It deletes nothing. The old plan is a knot of cycles,
  * usually across nodes, that still points at its order, and the collector takes it away.
+ *
+ * <p>{@link io.driftwood.freight.BookingReplan} is a second kind, which keeps part of the old plan and books room on popular vessels.
  */
 package io.driftwood.freight;

@@ -80,6 +80,7 @@ public final class SeedRunner {
             "watches: woken for nothing");
 
     private static final List<String> RARE_IN_COLLECTIONS = List.of(
+            "bookings: found no room",
             "collections: ClosedException",
             "collections: ExpiredException",
             "collections: HeapFullException",

@@ -47,7 +47,9 @@ class ArchitectureTest {
             Map.entry("salvage", "directory founding raft storage"),
             Map.entry("node", "backup founding gc directory raft routing salvage shard storage"),
             Map.entry("server", "backup founding directory node raft shard storage transport salvage"),
-            Map.entry("simulator", "backup client founding gc directory heap node raft routing shard storage salvage"),
+            Map.entry(
+                    "simulator",
+                    "backup client founding freight gc directory heap node raft routing shard storage salvage"),
             Map.entry("convert", "founding node raft server shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),

@@ -34,7 +34,8 @@ class BenchTest extends SmallCluster {
         String steps =
                 " --step rate=200,warm-up=0,seconds=1,scatter --step rate=1000,cycles=2,seconds=60,shell-game,hurry"
                         + " --step long-route,warm-up=0,seconds=1 --step move-holds,callers=8,warm-up=0,seconds=1,kill"
-                        + " --step rate=200,warm-up=0,seconds=1,owners --step rate=200,warm-up=0,seconds=1,blocking";
+                        + " --step rate=200,warm-up=0,seconds=1,owners --step rate=200,warm-up=0,seconds=1,blocking"
+                        + " --step rate=200,warm-up=0,seconds=1,bookings,orders=300,vessels=10";
         assertEquals(0, run(common + measure + steps + " --seed 1 --dir " + directory));
         assertEquals(0, joined.get());
 
@@ -62,6 +63,11 @@ class BenchTest extends SmallCluster {
         JsonNode blocking = new ObjectMapper()
                 .readTree(directory.resolve("bench-step-6.json").toFile());
         assertTrue(blocking.get("won_per_s").asDouble() > 0);
+        assertTrue(new ObjectMapper()
+                        .readTree(directory.resolve("bench-step-7.json").toFile())
+                        .get("won_per_s")
+                        .asDouble()
+                > 0);
         for (int step : new int[] {3, 4}) {
             Path file = directory.resolve("bench-step-" + step + ".json");
             assertTrue(new ObjectMapper().readTree(file.toFile()).get("per_s").asDouble() > 0);

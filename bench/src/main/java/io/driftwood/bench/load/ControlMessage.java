@@ -50,6 +50,12 @@ sealed interface ControlMessage {
 
     record LeaveGame() implements Command {}
 
+    /** The worker loads its share of the orders, and until it is told to leave, replans those and no others. */
+    record JoinBookings(String root) implements Command {}
+
+    /** Its answer is the count of the worker's share of the bookings. */
+    record LeaveBookings() implements Command {}
+
     /** Its answer is a {@link OpenLoopRun.Effort}. */
     record Stop() implements Command {}
 

@@ -1,6 +1,7 @@
 package io.driftwood.bench.load;
 
 import io.driftwood.bench.audit.AuditFindings;
+import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.audit.ShellGameLoad.Census;
 import io.driftwood.bench.load.Tally.Count;
 import io.driftwood.client.Driftwood;
@@ -12,6 +13,7 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
 import io.driftwood.freight.Parallel;
 import io.driftwood.freight.Retry;
+import io.driftwood.freight.WrongAnswerException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -210,6 +212,22 @@ public final class LoadDriver implements AutoCloseable {
         if (!found.equals(laid)) wrong++;
         ask(new ControlMessage.LeaveGame(), _ -> {});
         return found;
+    }
+
+    /** Loads the orders of the bookings under this root. Until {@link #leaveBookings}, runs replan those. */
+    public void joinBookings(String root) throws InterruptedException {
+        ask(new ControlMessage.JoinBookings(root), _ -> {});
+        ask(new ControlMessage.FindPages(), _ -> {});
+    }
+
+    /** Audits them, and says what it found. Anything amiss counts as a wrong answer. */
+    public String leaveBookings(BookingLoad auditor) throws InterruptedException {
+        try {
+            return auditor.balance(ask(new ControlMessage.LeaveBookings(), _ -> {}));
+        } catch (WrongAnswerException e) {
+            wrong++;
+            return "WRONG: " + e.getMessage();
+        }
     }
 
     /** The wrong answers in all runs so far, their warm-ups included. */

@@ -18,7 +18,9 @@ public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge, boo
         /** As if the workload had owners. Here too, the plans that are not replanned stay where they were loaded. */
         OWNED_REPLANS,
         /** Moves of the {@link io.driftwood.bench.audit.ShellGameLoad}, which are tallied as replans that won. */
-        SHELL_GAME
+        SHELL_GAME,
+        /** Replans of the {@link io.driftwood.bench.audit.BookingLoad}, on orders of their own. */
+        BOOKINGS
     }
 
     public static LoadSpec replans(double ratePerS, int warmUpS) {

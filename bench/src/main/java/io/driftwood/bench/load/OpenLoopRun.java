@@ -1,6 +1,7 @@
 package io.driftwood.bench.load;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.audit.ShellGameLoad;
 import io.driftwood.bench.load.Tally.Count;
 import io.driftwood.freight.FreightWorkload;
@@ -65,6 +66,7 @@ final class OpenLoopRun {
     private final ReplanRunner runner;
     private final ControlMessage.StartRun work;
     private final @Nullable ShellGameLoad game;
+    private final @Nullable BookingLoad bookings;
     private final int mostInFlight;
     private final Semaphore room;
     private final Runnable giveBackRoom;
@@ -105,8 +107,13 @@ final class OpenLoopRun {
         }
     }
 
-    /** @param game played in place of replans, if there is one */
-    OpenLoopRun(ReplanRunner runner, ControlMessage.StartRun work, @Nullable ShellGameLoad game) {
+    /** The game or the bookings, if there are any, take the place of the plain replans. */
+    OpenLoopRun(
+            ReplanRunner runner,
+            ControlMessage.StartRun work,
+            @Nullable ShellGameLoad game,
+            @Nullable BookingLoad bookings) {
+        this.bookings = bookings;
         this.game = game;
         this.runner = runner;
         this.work = work;
@@ -162,6 +169,7 @@ final class OpenLoopRun {
                 continue;
             }
             if (game != null) runner.move(game.move(random), recorder, dueNs, giveBackRoom);
+            else if (bookings != null) runner.book(bookings, random, recorder, dueNs, giveBackRoom);
             else runner.begin(runner.pickOrder(orders, random), pickVariant(), recorder, dueNs, giveBackRoom);
             begun++;
         }

@@ -1,5 +1,6 @@
 package io.driftwood.bench.load;
 
+import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.load.Tally.Count;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
@@ -174,6 +175,11 @@ final class ReplanRunner {
         var _ = scope.readAsync(book.terminal(probes++ % FreightWorkload.TERMINALS), Fetch.alone())
                 .thenRun(() -> recorder.tally.roundTrip(sentNs))
                 .whenComplete((_, _) -> scope.close());
+    }
+
+    void book(BookingLoad bookings, RandomGenerator random, Recorder recorder, long dueNs, Runnable then) {
+        TypedScope scope = bookings.scope();
+        finish(bookings.replan(scope, random), scope, recorder, won -> recorder.tally.acknowledged(won, dueNs), then);
     }
 
     /** Notes how a move of the shell game ends. */

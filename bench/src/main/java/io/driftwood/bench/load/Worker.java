@@ -1,6 +1,7 @@
 package io.driftwood.bench.load;
 
 import io.driftwood.bench.audit.Audit;
+import io.driftwood.bench.audit.BookingLoad;
 import io.driftwood.bench.audit.ShellGameLoad;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
@@ -42,6 +43,7 @@ public final class Worker {
     private @Nullable ReplanRunner runner;
     private @Nullable OpenLoopRun run;
     private @Nullable ShellGameLoad game;
+    private @Nullable BookingLoad bookings;
     private int runNumber;
 
     private Worker(Options options, Schema schema, TypedScope scope, ControlMessage.Rendezvous rendezvous) {
@@ -116,12 +118,15 @@ public final class Worker {
                 runner.watch(handOffs);
             }
             case ControlMessage.Load _ -> Loader.load(book, share, progress());
-            case ControlMessage.FindPages _ -> Retry.run(book::findPages);
+            case ControlMessage.FindPages _ -> {
+                Retry.run(book::findPages);
+                if (bookings != null) bookings.findPages();
+            }
             case ControlMessage.StartRun work -> {
                 runNumber = work.run();
                 runner().forgetBefore(runNumber);
                 runner().prepareFor(LoadSpec.Kind.valueOf(work.kind()), work.blocks());
-                run = new OpenLoopRun(runner(), work, game);
+                run = new OpenLoopRun(runner(), work, game, bookings);
             }
             case ControlMessage.JoinGame(String root) -> game = new ShellGameLoad(schema.heap(), root);
             case ControlMessage.CountPeas _ -> {
@@ -130,6 +135,17 @@ public final class Worker {
             case ControlMessage.LeaveGame _ -> {
                 Objects.requireNonNull(game).close();
                 game = null;
+            }
+            case ControlMessage.JoinBookings(String root) -> {
+                bookings = new BookingLoad(
+                        schema.heap(), root, share, book.workload().zipf());
+                bookings.load();
+            }
+            case ControlMessage.LeaveBookings _ -> {
+                try (BookingLoad left = Objects.requireNonNull(bookings)) {
+                    bookings = null;
+                    return left.count();
+                }
             }
             case ControlMessage.Stop _ -> {
                 return Objects.requireNonNull(run).stop().toBytes();

@@ -13,6 +13,7 @@ import java.util.List;
  * @param stutterPercent how many of the programs stand still for a moment, again and again
  * @param games the weights of each map, the list and the vessel
  * @param plays the weights of the calls on a map
+ * @param bookingPercent how many of the turns go to the {@link BookingGame} instead
  */
 record CollectionsPlan(
         int programs,
@@ -25,7 +26,8 @@ record CollectionsPlan(
         List<MapPlan> maps,
         int pageSize,
         List<Integer> games,
-        List<Integer> plays) {
+        List<Integer> plays,
+        int bookingPercent) {
 
     static CollectionsPlan draw(SeededRandom random) {
         if (random.chance(5)) return chase(random);
@@ -40,12 +42,13 @@ record CollectionsPlan(
                 List.of(MapPlan.draw("first", random), MapPlan.draw("second", random)),
                 random.oneOf(1, 2, 8),
                 List.of(10, random.oneOf(0, 0, 3, 10), random.oneOf(0, 1, 6), random.oneOf(0, 1, 4)),
-                MapGame.Play.drawWeights(random));
+                MapGame.Play.drawWeights(random),
+                random.oneOf(0, 0, 0, 0, 40, 100));
     }
 
     private static CollectionsPlan chase(SeededRandom random) {
         MapPlan tiny = new MapPlan("tiny", random.chance(50), false, 4, 0, false, false);
         return new CollectionsPlan(
-                3, 1, 4 * MS, 1000, 0, 0, 50, List.of(tiny), 1, List.of(1, 0, 0), MapGame.Play.chaseWeights());
+                3, 1, 4 * MS, 1000, 0, 0, 50, List.of(tiny), 1, List.of(1, 0, 0), MapGame.Play.chaseWeights(), 0);
     }
 }

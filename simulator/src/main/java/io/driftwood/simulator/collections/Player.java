@@ -11,6 +11,7 @@ import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.Bookings;
 import io.driftwood.simulator.collections.Versions.Version;
 import io.driftwood.simulator.workload.SimulatedProgram;
 import io.driftwood.simulator.world.SeededRandom;
@@ -38,6 +39,7 @@ final class Player {
     private final CollectionsPlan plan;
     private final Version version;
     private final List<Game> games = new ArrayList<>();
+    private final BookingGame bookings = new BookingGame();
     private final Set<Integer> suspects = new TreeSet<>();
     private @Nullable Schema schema;
     private boolean hasExpired;
@@ -54,6 +56,7 @@ final class Player {
         }
         games.add(new ListGame<>(version.cargo(), plan.pageSize()));
         games.add(new VesselGame<>(version.vessel()));
+        games.add(bookings);
     }
 
     private boolean isRunning() {
@@ -63,10 +66,11 @@ final class Player {
     /** The body of one thread. */
     void play(SeededRandom random, BooleanSupplier isStopped) {
         while (isRunning() && !isStopped.getAsBoolean()) {
-            boolean isTransaction = random.chance(plan.transactionPercent());
+            boolean isBooking = plan.bookingPercent() > 0 && random.chance(plan.bookingPercent());
+            boolean isTransaction = !isBooking && random.chance(plan.transactionPercent());
             List<Game> chosen = new ArrayList<>();
             for (int left = isTransaction ? random.oneOf(1, 2, 2, 3, 5) : 1; left > 0; left--)
-                chosen.add(games.get(random.weighted(plan.games())));
+                chosen.add(isBooking ? bookings : games.get(random.weighted(plan.games())));
             if (take(random, false, turn -> chosen.forEach(game -> game.open(turn))))
                 take(random, false, turn -> {
                     if (isTransaction) transact(turn, chosen, random.chance(THROW_PERCENT));
@@ -143,11 +147,17 @@ final class Player {
     /** The older records come first, as they did in the program's history. */
     private Schema declare() {
         if (schema != null) return schema;
-        Schema older = Schema.declare(program.heap(), Versions.OLDER.types());
+        Schema older = Schema.declare(program.heap(), typesOf(Versions.OLDER));
         // Even an older program, so that the last reading needs no room for them.
-        Schema newer = Schema.declare(program.heap(), Versions.NEWER.types());
+        Schema newer = Schema.declare(program.heap(), typesOf(Versions.NEWER));
         schema = version == Versions.OLDER ? older : newer;
         return schema;
+    }
+
+    private Class<?>[] typesOf(Version declared) {
+        List<Class<?>> types = new ArrayList<>(List.of(declared.types()));
+        if (plan.bookingPercent() > 0) types.addAll(Bookings.TYPES);
+        return types.toArray(Class<?>[]::new);
     }
 
     private void failed(@Nullable Turn turn, DriftwoodException failure, SeededRandom random) {

@@ -40,7 +40,8 @@ public final class Checker {
 
     private List<Violation> checkObjects(History history) {
         List<Violation> violations = new ArrayList<>();
-        for (String load : List.of(LoadNames.REGISTER, LoadNames.REPLAN, LoadNames.BATCH, LoadNames.MAP)) {
+        for (String load :
+                List.of(LoadNames.REGISTER, LoadNames.REPLAN, LoadNames.BOOKING, LoadNames.BATCH, LoadNames.MAP)) {
             for (List<Call> calls : history.byKey(load))
                 RegisterCheck.check(calls, clockErrorUs).ifPresent(violations::add);
         }

@@ -50,7 +50,8 @@ public final class OutcomeCheck {
                 if (call.load().equals(LoadNames.BATCH)) add(Promise.LINEARIZABLE, "a batch was seen in part", call);
                 else if (call.op().equals(LoadNames.WRITE_IMMUTABLE))
                     add(Promise.IMMUTABLE, "an immutable object took a write", call);
-                else if (call.load().equals(LoadNames.TRANSACTION))
+                else if (call.load().equals(LoadNames.TRANSACTION)
+                        || call.load().equals(LoadNames.BOOKING))
                     add(Promise.TRANSACTIONS, "a transaction was seen in part: " + call.note(), call);
                 else if (call.load().equals(LoadNames.YARD) || call.load().equals(LoadNames.FOLLOW))
                     add(Promise.COLLECTIONS, "collections disagreed in one transaction", call);

@@ -49,6 +49,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
             setRoot(session, scope, LedgerLoad.name(root), LedgerLoad.create(session, scope));
             setRoot(session, scope, CollectionsLoad.name(root), CollectionsLoad.create(session, scope));
             setRoot(session, scope, YardLoad.name(root), YardLoad.create(session, scope));
+            setRoot(session, scope, VesselLoad.name(root), VesselLoad.create(session, scope));
             return setRoot(session, scope, root, Fixtures.create(session, scope).bundle(session, scope));
         });
     }
@@ -74,6 +75,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
             parts.add(() -> new LedgerLoad(session, scope, root).audit(scope));
             parts.add(() -> new CollectionsLoad(session, scope, root).audit(scope));
             parts.add(() -> new YardLoad(session, scope, root).audit(scope));
+            parts.add(() -> new VesselLoad(session, scope, root).audit(scope));
             parts.add(() -> ReplanLoad.open(session, root).audit());
             Stream.concat(fixtures.mailboxes().stream(), fixtures.vaults().stream())
                     .forEach(channel -> parts.add(() -> mail.drain(channel)));

@@ -97,6 +97,7 @@ public final class LoadProgram {
             new LedgerLoad(session, held, root).start(intensity);
             new CollectionsLoad(session, held, root).start(intensity);
             new YardLoad(session, held, root).start(intensity);
+            new VesselLoad(session, held, root).start(intensity);
         }
         System.out.println(ProgramProcess.STARTED);
     }

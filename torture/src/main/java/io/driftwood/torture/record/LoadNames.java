@@ -13,6 +13,9 @@ public final class LoadNames {
     /** A register for each order, whose value is its plan: {@code read} and {@code cas}. */
     public static final String REPLAN = "replan";
 
+    /** The same for the orders that book room on vessels: {@code read} and {@code swap}. Each is a transaction that takes locks. */
+    public static final String BOOKING = "booking";
+
     /** A register that is three objects, which batches write together: {@code read}, {@code swap} and {@code cas}. */
     public static final String BATCH = "batch";
 
@@ -77,7 +80,7 @@ public final class LoadNames {
     public static final String WATCH = "watch";
 
     private static final Set<String> NOT_CALLS = Set.of(LEDGER, LEASE, CONTROL, FAULT, WATCH);
-    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST, YARD, FOLLOW, SHIPMENT);
+    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, BOOKING, MAP, LIST, YARD, FOLLOW, SHIPMENT);
 
     private LoadNames() {}
 
