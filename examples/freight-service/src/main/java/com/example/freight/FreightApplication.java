@@ -15,6 +15,6 @@ public class FreightApplication {
     /** The starter has connected. This tells the heap our types, and whatever types they lead to. */
     @Bean
     static Schema schema(Driftwood heap) {
-        return Schema.declare(heap, Sailing.class, Shipment.class);
+        return Schema.declare(heap, Sailing.class, Shipment.class, ScanInbox.Job.class);
     }
 }

@@ -29,10 +29,12 @@ import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 class FreightController {
     private final Timetable timetable;
     private final Shipments shipments;
+    private final ScanInbox inbox;
 
-    FreightController(Timetable timetable, Shipments shipments) {
+    FreightController(Timetable timetable, Shipments shipments, ScanInbox inbox) {
         this.timetable = timetable;
         this.shipments = shipments;
+        this.inbox = inbox;
     }
 
     @PostMapping("/sailings")
@@ -71,6 +73,13 @@ class FreightController {
     @ResponseStatus(HttpStatus.NO_CONTENT)
     void record(@PathVariable UUID id, @RequestBody Scan scan) {
         shipments.record(id, scan);
+    }
+
+    /** For a terminal that does not wait. Some instance will record the scan, even if this one is killed. */
+    @PostMapping("/scans")
+    @ResponseStatus(HttpStatus.ACCEPTED)
+    void handIn(@RequestBody ScanInbox.Job job) {
+        inbox.add(job);
     }
 
     @GetMapping("/shipments/{id}/scans")

@@ -1,6 +1,7 @@
 package com.example.freight;
 
 import io.driftwood.client.Followed;
+import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.Watch;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
@@ -52,6 +53,8 @@ class Shipments implements AutoCloseable {
                 if (!shipment.booking().equals(booking)) throw new RejectedException(id + " is another booking");
                 return shipment;
             });
+        } catch (OutOfBoundsException full) {
+            throw new RejectedException("there is no room left on one of " + booking.departures());
         }
     }
 
@@ -59,9 +62,9 @@ class Shipments implements AutoCloseable {
         List<Shipment.Leg> legs = new ArrayList<>();
         BigDecimal price = BigDecimal.ZERO;
         for (Departure departure : booking.departures()) {
-            Sailing sailing = timetable.reserve(tx, departure, booking.containers());
-            legs.add(new Shipment.Leg(departure.terminal(), sailing.to()));
-            price = price.add(sailing.pricePerSlot().multiply(BigDecimal.valueOf(booking.containers())));
+            Timetable.Passage passage = timetable.reserve(tx, departure, booking.containers());
+            legs.add(new Shipment.Leg(departure.terminal(), passage.to()));
+            price = price.add(passage.price());
         }
         return new Shipment(id, booking, legs, price, Shipment.Status.BOOKED, null);
     }
@@ -83,20 +86,24 @@ class Shipments implements AutoCloseable {
     /** Scans can arrive in any order, and more than once. Each is kept, and the latest gives the shipment its status. */
     void record(UUID id, Scan scan) {
         try (TypedScope scope = schema.scope()) {
-            scope.update(tx -> {
-                Shipment shipment = shipments.get(tx, id);
-                if (shipment == null) throw new RejectedException(id + " is not booked");
-                Handle<Event> latest = shipment.latest();
-                Event first = latest == null ? null : tx.get(latest);
-                if (first == null || scan.at().isAfter(first.scan().at())) {
-                    shipments.put(tx, id, shipment.after(scan, tx.create(new Event(scan, latest))));
-                } else if (!scan.equals(first.scan())) {
-                    // The latest stays first. The rest are put in order, and their repeats left out, as they are read.
-                    Handle<Event> late = tx.create(new Event(scan, first.previous()));
-                    shipments.put(tx, id, shipment.after(first.scan(), tx.create(new Event(first.scan(), late))));
-                }
-            });
+            if (!scope.transact(tx -> record(tx, id, scan))) throw new RejectedException(id + " is not booked");
         }
+    }
+
+    /** False if the shipment is not booked. */
+    boolean record(TypedTransaction tx, UUID id, Scan scan) {
+        Shipment shipment = shipments.get(tx, id);
+        if (shipment == null) return false;
+        Handle<Event> latest = shipment.latest();
+        Event first = latest == null ? null : tx.get(latest);
+        if (first == null || scan.at().isAfter(first.scan().at())) {
+            shipments.put(tx, id, shipment.after(scan, tx.create(new Event(scan, latest))));
+        } else if (!scan.equals(first.scan())) {
+            // The latest stays first. The rest are put in order, and their repeats left out, as they are read.
+            Handle<Event> late = tx.create(new Event(scan, first.previous()));
+            shipments.put(tx, id, shipment.after(first.scan(), tx.create(new Event(first.scan(), late))));
+        }
+        return true;
     }
 
     Optional<Shipment> find(UUID id) {

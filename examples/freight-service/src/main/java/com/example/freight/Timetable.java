@@ -7,6 +7,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import org.springframework.stereotype.Service;
@@ -40,18 +41,23 @@ class Timetable implements AutoCloseable {
         }
     }
 
-    /** It is a part of the caller's transaction, so two bookings can't both have the last slot. */
-    Sailing reserve(TypedTransaction tx, Departure departure, int slots) {
-        Sailing sailing = sailings.get(tx, departure);
+    record Passage(String to, BigDecimal price) {}
+
+    /**
+     * It is a part of the caller's transaction, which fails with an {@link io.driftwood.client.OutOfBoundsException} if too few slots are left.
+     * It never reads how many there are, so bookings of a popular sailing don't conflict with each other.
+     */
+    Passage reserve(TypedTransaction tx, Departure departure, int slots) {
+        Handle<Sailing> sailing = sailings.handle(tx, departure);
         if (sailing == null) throw new RejectedException("nothing sails at " + departure);
-        if (sailing.freeSlots() < slots) throw new RejectedException("there is no room left at " + departure);
-        sailings.set(tx, departure, Sailing.FREE_SLOTS, sailing.freeSlots() - slots);
-        return sailing;
+        var to = tx.getAsync(sailing, Sailing.TO);
+        BigDecimal each = tx.get(sailing, Sailing.PRICE_PER_SLOT);
+        tx.add(sailing, Sailing.FREE_SLOTS, -slots, 0, Long.MAX_VALUE);
+        return new Passage(tx.raw().await(to), each.multiply(BigDecimal.valueOf(slots)));
     }
 
     void release(TypedTransaction tx, Departure departure, int slots) {
-        sailings.set(
-                tx, departure, Sailing.FREE_SLOTS, sailings.get(tx, departure).freeSlots() + slots);
+        tx.add(sailings.handle(tx, departure), Sailing.FREE_SLOTS, slots);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URL;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,12 @@ class FreightApplicationTest {
             send(http.post().uri("/shipments/" + id + "/scans"), """
                     {"terminal": "Vigo", "at": "2030-01-07T05:00:00Z", "status": "LOADED"}""");
             assertThat(events.next()).contains("LOADED");
+
+            // A job for a shipment that nobody has booked does not hold up the next.
+            for (UUID shipment : List.of(UUID.randomUUID(), id))
+                send(http.post().uri("/scans"), """
+                        {"shipment": "%s", "scan": {"terminal": "Dakar", "at": "2030-01-08T05:00:00Z", "status": "DELIVERED"}}""".formatted(shipment));
+            assertThat(events.next()).contains("DELIVERED");
 
             http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
             assertThat(events).isExhausted();
