@@ -1,4 +1,7 @@
 package io.driftwood.simulator;
+import io.driftwood.wire.MessageType;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 
 import static io.driftwood.simulator.world.World.MS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -133,6 +136,36 @@ class HotObjectTest {
                                 .thenCompose(_ -> book(scene, tx, 1));
                     })));
             assertEquals(List.of(0L, 1L), seen);
+        }
+    }
+
+    @Test
+    void norIsOneWhoseReadingHasChangedAndChangedBack() {
+        try (var scene = new ContentionScene(2)) {
+            Program rival = scene.new Program("rival", 2);
+            LongFunction<CompletableFuture<Long>> addToBoth = delta -> rival.client.scope().async().transact(tx -> {
+                rival.cells.forEach(cell -> tx.add(cell, 0, delta));
+                return completedFuture(delta);
+            });
+            CompletableFuture<Void> goOn = new CompletableFuture<>();
+            var booking = heap(scene).transact(tx -> tx.getLongAsync(scene.program.cells.getFirst(), 0)
+                    .thenCompose(_ -> goOn)
+                    .thenCompose(_ -> book(scene, tx, 1)));
+            scene.world.runFor(200 * MS);
+            scene.await(addToBoth.apply(1));
+
+            // The program hears that the vessel was full only once the rival has cancelled its booking.
+            AtomicBoolean hasPaused = new AtomicBoolean();
+            scene.net.tapArrivals(frame -> {
+                if (frame.type() == MessageType.WRITE && !hasPaused.getAndSet(true)) scene.program.process.pause();
+            });
+            scene.world.runFor(50 * MS);
+            goOn.complete(null);
+            scene.world.runFor(100 * MS);
+            assertTrue(hasPaused.get() && !booking.isDone());
+            scene.await(addToBoth.apply(-1));
+            scene.program.process.resume();
+            assertEquals(2, scene.await(booking));
         }
     }
 
