@@ -47,6 +47,9 @@ public final class Contention {
     /** Those conflicts and their waits take about seven attempts' time. With less than this many left, it claims at once. */
     private static final int ATTEMPTS_TO_SPARE = 16;
 
+    /** Or once so many attempts' time has gone by. One that has stood in its own program's queue would otherwise wait twice over. */
+    private static final int ATTEMPTS_OF_PATIENCE = 3;
+
     /** A shorter queue is often a passing one, which newcomers that claimed at once would keep standing. */
     private static final int LONG_QUEUE_TURNS = 3;
 
@@ -137,6 +140,7 @@ public final class Contention {
         private long timestamp;
 
         private int conflicts;
+        private long firstConflictNs;
 
         /** Those that a shard has found. The others never left the program. */
         private int losses;
@@ -170,6 +174,7 @@ public final class Contention {
         public void awaitTurn(
                 @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
             paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
+            if (conflicts == 1) firstConflictNs = loop.now();
             attemptNs = tookNs;
             conflict = why;
             caller = next;
@@ -204,7 +209,8 @@ public final class Contention {
 
         private void beginTurn(long backOffNs) {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
-            boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || expectsQueue;
+            boolean hasWaited = losses > 0 && loop.now() - firstConflictNs > ATTEMPTS_OF_PATIENCE * attemptNs;
+            boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasWaited || expectsQueue;
             boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
             if (!hasTimeAfter(claims ? 0 : backOffNs)) {
