@@ -1,7 +1,4 @@
 package io.driftwood.simulator;
-import io.driftwood.wire.MessageType;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongFunction;
 
 import static io.driftwood.simulator.world.World.MS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,10 +11,13 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
+import io.driftwood.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -143,14 +143,16 @@ class HotObjectTest {
     void norIsOneWhoseReadingHasChangedAndChangedBack() {
         try (var scene = new ContentionScene(2)) {
             Program rival = scene.new Program("rival", 2);
-            LongFunction<CompletableFuture<Long>> addToBoth = delta -> rival.client.scope().async().transact(tx -> {
-                rival.cells.forEach(cell -> tx.add(cell, 0, delta));
-                return completedFuture(delta);
-            });
+            LongFunction<CompletableFuture<Long>> addToBoth =
+                    delta -> rival.client.scope().async().transact(tx -> {
+                        rival.cells.forEach(cell -> tx.add(cell, 0, delta));
+                        return completedFuture(delta);
+                    });
             CompletableFuture<Void> goOn = new CompletableFuture<>();
-            var booking = heap(scene).transact(tx -> tx.getLongAsync(scene.program.cells.getFirst(), 0)
-                    .thenCompose(_ -> goOn)
-                    .thenCompose(_ -> book(scene, tx, 1)));
+            var booking = heap(scene)
+                    .transact(tx -> tx.getLongAsync(scene.program.cells.getFirst(), 0)
+                            .thenCompose(_ -> goOn)
+                            .thenCompose(_ -> book(scene, tx, 1)));
             scene.world.runFor(200 * MS);
             scene.await(addToBoth.apply(1));
 

@@ -49,10 +49,13 @@ class LedgerWaitsTest {
     @Test
     @KnownBug("standing-queue")
     void noneIsRefusedWhenWritesAreSlow() {
-        try (var scene = new ContentionScene(Bank.CELLS, SLOW_NS, 1)) {
-            List<Calls> all = load(scene, programs(scene));
-            scene.runFor(30);
-            assertDoneWithin(2000, all);
+        // The load is so near to what can be done that a lucky seed has no refusal.
+        for (int seed = 1; seed <= 8; seed++) {
+            try (var scene = new ContentionScene(Bank.CELLS, SLOW_NS, seed)) {
+                List<Calls> all = load(scene, programs(scene));
+                scene.runFor(30);
+                assertDoneWithin(2000, all);
+            }
         }
     }
 

@@ -34,7 +34,8 @@ final class Escrow {
         if (isEmpty()) return Verdict.ADMIT;
         // A pending add has been promised its bounds, and this one may come before it in the serial order.
         long delta = add.delta();
-        boolean keepsTheirs = lowest + Math.min(0, delta) >= floors.last() && highest + Math.max(0, delta) <= ceilings.first();
+        boolean keepsTheirs =
+                lowest + Math.min(0, delta) >= floors.last() && highest + Math.max(0, delta) <= ceilings.first();
         return keepsTheirs ? Verdict.ADMIT : Verdict.WAIT;
     }
 

@@ -140,7 +140,11 @@ public final class Contention {
         private long timestamp;
 
         private int conflicts;
-        private long firstConflictNs;
+
+        /** On waits and attempts since its first conflict. A wait for a message does not count. */
+        private long spentNs;
+
+        private long waitsSinceNs;
 
         /** Those that a shard has found. The others never left the program. */
         private int losses;
@@ -174,7 +178,8 @@ public final class Contention {
         public void awaitTurn(
                 @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
             paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
-            if (conflicts == 1) firstConflictNs = loop.now();
+            if (conflicts > 1) spentNs += tookNs;
+            waitsSinceNs = loop.now();
             attemptNs = tookNs;
             conflict = why;
             caller = next;
@@ -203,13 +208,17 @@ public final class Contention {
         private void moveUp(int wait) {
             if (phase != wait) return;
             OwnQueues.Waiter ahead = queues.ahead(place);
-            if (ahead == null) beginTurn(0);
-            else ahead.whenGone(() -> moveUp(wait));
+            if (ahead != null) {
+                ahead.whenGone(() -> moveUp(wait));
+                return;
+            }
+            spentNs += loop.now() - waitsSinceNs;
+            beginTurn(0);
         }
 
         private void beginTurn(long backOffNs) {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
-            boolean hasWaited = losses > 0 && loop.now() - firstConflictNs > ATTEMPTS_OF_PATIENCE * attemptNs;
+            boolean hasWaited = losses > 0 && spentNs > ATTEMPTS_OF_PATIENCE * attemptNs;
             boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasWaited || expectsQueue;
             boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
@@ -221,6 +230,7 @@ public final class Contention {
                 stopWaiting(null);
             } else {
                 keepTurn();
+                spentNs += backOffNs;
                 loop.after(backOffNs, () -> stopWaiting(null));
             }
         }
