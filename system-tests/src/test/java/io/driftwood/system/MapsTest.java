@@ -48,7 +48,8 @@ import org.junit.jupiter.api.Test;
 class MapsTest extends SmallCluster {
     @Immutable
     record Cargo(int port, int weight) {
-        static final Index<Cargo, Integer> BY_PORT = Index.of("port", Integer.class, Cargo::port);
+        // It is no accessor, so only programs that declare it can keep it up.
+        static final Index<Cargo, Integer> BY_PORT = Index.of("port", Integer.class, cargo -> cargo.port);
         static final Index<Cargo, Integer> BY_DIGIT =
                 Index.ofEach("digit", Integer.class, cargo -> List.of(cargo.weight % 10, cargo.weight / 10 % 10));
     }
