@@ -217,7 +217,8 @@ public final class Options {
     }
 
     /**
-     * Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes.
+     * Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. A running
+     * program follows changes to its files.
      *
      * <p>It is off because the client can't guess where they are. A secured cluster needs it. It took about 5% more of a
      * planner's processor time, in one pair of runs (journal/jvm-and-transport.md).
@@ -226,7 +227,7 @@ public final class Options {
         return with(() -> Credentials.ofToken(directory));
     }
 
-    /** Uses TLS, given the text of the cluster's {@code ca.pem} and a token. */
+    /** Uses TLS, given the text of the cluster's {@code ca.pem} and a token. To change them, connect anew. */
     public Options credentials(String authorityPem, String token) {
         return with(() -> Credentials.ofToken(authorityPem, token));
     }

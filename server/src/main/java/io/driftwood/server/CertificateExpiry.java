@@ -27,6 +27,11 @@ final class CertificateExpiry {
         this.started = started;
     }
 
+    /** Itself, unless the certificates have been replaced by ones with these ends. */
+    CertificateExpiry following(Map<String, Instant> latest, Instant now) {
+        return ends.equals(latest) ? this : new CertificateExpiry(latest, now);
+    }
+
     /** By the name of each certificate. It is negative for one that has expired. */
     Map<String, Duration> left(Instant now) {
         Map<String, Duration> left = new TreeMap<>();

@@ -50,7 +50,8 @@ final class Metrics {
             List<LoopTimes> times,
             Traffic traffic,
             List<MemoryBudget.Usage> budget,
-            Map<String, Duration> certificatesLeft) {}
+            Map<String, Duration> certificatesLeft,
+            boolean areCredentialsLoaded) {}
 
     private Metrics() {}
 
@@ -60,6 +61,10 @@ final class Metrics {
         int self = seen.health().node();
         metrics.health(seen.health());
         metrics.traffic(seen.traffic());
+        metrics.gauge(
+                "credentials.loaded",
+                seen.areCredentialsLoaded() ? 1 : 0,
+                "0 while changed files of credentials can't be used");
         for (var node : status.nodes()) {
             if (node.id() != self) continue;
             metrics.process(node.process(), node.memoryLimitBytes());

@@ -8,6 +8,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.HostWarning;
 import java.lang.management.ManagementFactory;
@@ -32,13 +33,14 @@ final class ServerLife {
     private static final long REVIEW_EVERY_NS = 1_000_000_000;
 
     private final MemoryBudget budget;
-    private final CertificateExpiry expiry;
+    private final Credentials credentials;
     private final @Nullable Endpoints endpoints;
     private final List<String> notices;
     private final EventLoop loop;
     private final FileDisk disk;
     private final LoopThreads loops;
 
+    private CertificateExpiry expiry;
     private @Nullable ServerNode node;
     private volatile List<HostWarning> warnings = List.of();
 
@@ -46,7 +48,8 @@ final class ServerLife {
         this.notices = notices;
         this.endpoints = endpoints;
         budget = new MemoryBudget(budgetBytes);
-        expiry = new CertificateExpiry(settings.credentials().expiries(), Instant.now());
+        credentials = settings.credentials();
+        expiry = new CertificateExpiry(credentials.expiries(), Instant.now());
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
                 .limitConnections(maxConnections());
         JvmTuning.relieve(loop);
@@ -71,11 +74,15 @@ final class ServerLife {
 
     /** Logs each warning as it first appears, and keeps them all for the node's reports. */
     private void review() {
+        expiry = expiry.following(credentials.expiries(), Instant.now());
         List<HostWarning> latest = new ArrayList<>(expiry.warnings(Instant.now()));
         for (String notice : notices) latest.add(new HostWarning(false, notice));
         for (HostWarning warning : latest) {
             if (!warnings.contains(warning)) LOG.warn("{}", warning.text());
         }
+        // This one has been logged already.
+        String trouble = credentials.trouble();
+        if (!trouble.isEmpty()) latest.add(new HostWarning(true, trouble));
         warnings = List.copyOf(latest);
         loop.schedule(REVIEW_EVERY_NS, this::review);
     }
@@ -113,7 +120,8 @@ final class ServerLife {
                 running.times(),
                 loops.traffic(),
                 budget.usage(),
-                expiry.left(Instant.now()));
+                expiry.left(Instant.now()),
+                credentials.trouble().isEmpty());
     }
 
     private CompletableFuture<String> whyNotStop(@Nullable NodeSelector nodes) {

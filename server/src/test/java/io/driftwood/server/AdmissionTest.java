@@ -31,7 +31,7 @@ class AdmissionTest {
     private final Path ours;
     private final Path theirs;
 
-    private record Peer(BiConsumer<Link, Reader> onFrame) implements Actor {
+    record Peer(BiConsumer<Link, Reader> onFrame) implements Actor {
         @Override
         public void receive(Link from, Reader frame) {
             onFrame.accept(from, frame);
@@ -58,7 +58,7 @@ class AdmissionTest {
     }
 
     /** The role that the node saw on a large frame, or else why it was refused. */
-    private static String attempt(Credentials nodes, Link.Role role, Credentials shown) {
+    static String attempt(Credentials nodes, Link.Role role, Credentials shown) {
         var outcome = new CompletableFuture<String>();
         try (var node = EventLoop.forNode(new Address("127.0.0.1", 0), "node:1", nodes);
                 var caller = EventLoop.forClient("caller", role, shown)) {

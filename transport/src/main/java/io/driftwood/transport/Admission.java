@@ -55,7 +55,7 @@ final class Admission {
         handshakes = context.memory.open(Use.HANDSHAKES);
         connections = context.memory.open(Use.CONNECTIONS);
         excess = context.memory.open(Use.HANDSHAKES);
-        isTls = context.credentials.dialing != null;
+        isTls = context.credentials.current().dialing() != null;
         handshakeBytes = isTls ? TLS_HANDSHAKE_BYTES : PLAIN_BYTES;
         connectionBytes = isTls ? TLS_BYTES : PLAIN_BYTES;
     }

@@ -1,24 +1,18 @@
 package io.driftwood.transport;
 
-import static io.driftwood.transport.CredentialTexts.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,10 +21,20 @@ import org.slf4j.LoggerFactory;
  * What one party shows, and what it asks of others. A cluster has its own authority, which signs only nodes: so its
  * signature is what makes a node, whatever the host's name. Programs and operators show a token instead. Nodes keep
  * only the digests of tokens, one on each line, so that an old and a new token can both be good for a while.
+ *
+ * <p>Those that came from a directory follow its files:
+ *
+ * <ol>
+ *   <li>Every second a helper thread reads them. It compares their texts, since a time of modification misses a link that was swapped.
+ *   <li>If they have changed, and are the same a moment later, it makes a new {@link CredentialSet} of them. If any is cut short, or
+ *       they don't belong together, the whole of the earlier set stays in force.
+ *   <li>New connections use the new set. Open ones go on, unless it no longer admits their peers.
+ *   <li>Only a node can tell whether a token is good. So a program that is turned away also tries the last that was welcomed.
+ * </ol>
  */
 public final class Credentials {
     /** No TLS, and every peer is taken at its word. */
-    public static final Credentials NONE = new Credentials(null, null, "", List.of(), List.of());
+    public static final Credentials NONE = new Credentials(CredentialSet.NONE);
 
     public static final String AUTHORITY_FILE = "ca.pem";
     public static final String CERTIFICATE_FILE = "node.pem";
@@ -40,106 +44,122 @@ public final class Credentials {
     public static final String TOKEN_FILE = "token";
 
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+    private static final long LOOK_EVERY_NS = 1_000_000_000;
+    private static final long SETTLE_MS = 100;
 
-    /** The JDK would keep 20,480, and any stranger can make one. */
-    private static final int MAX_CACHED_SESSIONS = 256;
+    private final Function<CredentialTexts, CredentialSet> parser;
+    private final ReentrantLock reloading = new ReentrantLock();
+    private volatile CredentialSet current;
 
-    final @Nullable SslContext dialing;
-    final @Nullable SslContext accepting;
-    private volatile String token;
+    /** What that was made of, if it came from a directory. */
+    private volatile @Nullable CredentialTexts loaded;
 
-    /** Where the token came from, if that was a directory. */
-    private @Nullable Path tokenDirectory;
+    private volatile String trouble = "";
+    private volatile String welcomedToken = "";
+    private volatile long lookedNs = System.nanoTime();
 
-    private Map<String, Instant> expiries = Map.of();
-
-    private final List<String> programDigests;
-    private final List<String> operatorDigests;
+    private Credentials(CredentialSet fixed) {
+        this(fixed, null, files -> fixed);
+    }
 
     private Credentials(
-            @Nullable SslContext dialing,
-            @Nullable SslContext accepting,
-            String token,
-            List<String> programDigests,
-            List<String> operatorDigests) {
-        this.dialing = dialing;
-        this.accepting = accepting;
-        this.token = token;
-        this.programDigests = programDigests;
-        this.operatorDigests = operatorDigests;
+            CredentialSet first, @Nullable CredentialTexts loaded, Function<CredentialTexts, CredentialSet> parser) {
+        this.current = first;
+        this.loaded = loaded;
+        this.parser = parser;
     }
 
     /** A program's or an operator's, from the authority's certificate in PEM form and a token. */
     public static Credentials ofToken(String authorityPem, String token) {
-        return NettyTraces.without(() -> withToken(authorityPem, token));
-    }
-
-    private static Credentials withToken(String authorityPem, String token) {
-        try {
-            return new Credentials(
-                    client(authorityPem).sslProvider(SslProvider.JDK).build(),
-                    null,
-                    CredentialTexts.token(token),
-                    List.of(),
-                    List.of());
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
-        }
+        return new Credentials(withToken(authorityPem, CredentialTexts.token(token)));
     }
 
     /** From the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public static Credentials ofToken(Path directory) {
-        Credentials credentials = ofToken(read(directory, AUTHORITY_FILE), CredentialTexts.readToken(directory));
-        credentials.tokenDirectory = directory;
-        return credentials;
+        return following(
+                directory,
+                List.of(AUTHORITY_FILE, TOKEN_FILE),
+                files -> withToken(files.text(AUTHORITY_FILE), files.token()));
     }
 
-    String token() {
-        return token;
+    private static CredentialSet withToken(String authorityPem, String token) {
+        return NettyTraces.without(() -> CredentialSet.ofToken(authorityPem, token));
     }
 
-    /** An operator may have changed the file. It blocks. One that is missing or empty, as while it is copied, changes nothing. */
-    void readTokenAgain() {
-        if (tokenDirectory == null) return;
-        try {
-            token = CredentialTexts.readToken(tokenDirectory);
-        } catch (IllegalArgumentException e) {
-            LOG.debug("the token cannot be read again, so the last one stays", e);
-        }
-    }
-
-    /**
-     * From the {@code node} directory that {@code driftwood certs} makes. Netty uses BoringSSL for it where that loads, since the JDK
-     * makes a byte of garbage for each that it decrypts. A program always uses its own JDK's TLS.
-     */
+    /** From the {@code node} directory that {@code driftwood certs} makes. */
     public static Credentials ofNode(Path directory) {
-        String authority = read(directory, AUTHORITY_FILE);
-        String certificate = read(directory, CERTIFICATE_FILE);
-        String key = read(directory, KEY_FILE);
+        return following(
+                directory,
+                List.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, PROGRAM_DIGESTS_FILE, OPERATOR_DIGESTS_FILE),
+                CredentialSet::ofNode);
+    }
+
+    private static Credentials following(
+            Path directory, List<String> names, Function<CredentialTexts, CredentialSet> parser) {
+        CredentialTexts files = CredentialTexts.read(directory, names);
+        return new Credentials(parser.apply(files), files, parser);
+    }
+
+    CredentialSet current() {
+        return current;
+    }
+
+    /** The latest token that a node has accepted, or else the current one. */
+    String welcomedToken() {
+        return welcomedToken.isEmpty() ? current.token() : welcomedToken;
+    }
+
+    void welcomed(String token) {
+        if (token.equals(current.token())) welcomedToken = token;
+    }
+
+    /** Any loop that uses them calls this often. */
+    void reloadIfDue(Executor helpers) {
+        if (loaded == null || System.nanoTime() - lookedNs < LOOK_EVERY_NS) return;
+        lookedNs = System.nanoTime();
+        helpers.execute(this::reload);
+    }
+
+    /** It blocks, unless another thread is at it already. So a file system that hangs holds only one of the helpers. */
+    void reload() {
+        if (!reloading.tryLock()) return;
         try {
-            var credentials = new Credentials(
-                    client(authority)
-                            .keyManager(stream(certificate), stream(key))
-                            .build(),
-                    SslContextBuilder.forServer(stream(certificate), stream(key))
-                            .trustManager(stream(authority))
-                            .sessionCacheSize(MAX_CACHED_SESSIONS)
-                            .clientAuth(ClientAuth.OPTIONAL)
-                            .protocols("TLSv1.3")
-                            .build(),
-                    "",
-                    CredentialTexts.readDigests(directory, PROGRAM_DIGESTS_FILE),
-                    CredentialTexts.readDigests(directory, OPERATOR_DIGESTS_FILE));
-            credentials.expiries = Pem.expiries(certificate, authority);
-            return credentials;
-        } catch (SSLException | CertificateException e) {
-            throw new IllegalArgumentException("the credentials in " + directory + " cannot be used: " + e, e);
+            CredentialTexts earlier = loaded;
+            if (earlier != null) replace(earlier, earlier.readAgain());
+        } catch (IllegalArgumentException e) {
+            String why = "The files of credentials have changed and can't be used, so the earlier ones stay in force: "
+                    + e.getMessage() + ".";
+            if (!why.equals(trouble)) LOG.error("{}", why);
+            trouble = why;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            reloading.unlock();
         }
+    }
+
+    private void replace(CredentialTexts earlier, CredentialTexts files) throws InterruptedException {
+        if (!files.equals(earlier)) {
+            Thread.sleep(SETTLE_MS);
+            if (!files.equals(files.readAgain())) return;
+            files.checkChangesSince(earlier);
+            CredentialSet next = parser.apply(files);
+            next.checkAdmitsItself();
+            current = next;
+            loaded = files;
+            LOG.info("The new credentials in {} are in force", files.directory());
+        }
+        trouble = "";
+    }
+
+    /** Why the files as they are now are not in force, in a sentence; or nothing. */
+    public String trouble() {
+        return trouble;
     }
 
     /** When a node's own certificate ends, under "node", and when its authority's does, under "authority". */
     public Map<String, Instant> expiries() {
-        return expiries;
+        return current.expiries();
     }
 
     /** Why a handshake failed. The JDK's own words for an expiry are "validity check failed". */
@@ -157,30 +177,5 @@ public final class Credentials {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    /** Why the peer may not have the role that it asks for, or nothing if it may. */
-    String refusal(Hello hello, boolean encrypted, boolean certified) {
-        if (accepting == null) return "";
-        if (!encrypted) return "this cluster requires TLS and credentials";
-        // Comparing digests leaks nothing of a token through timing. An operator may do all that a program may.
-        String digest = digest(hello.token());
-        boolean operator = operatorDigests.contains(digest);
-        return switch (hello.role()) {
-            case NODE -> certified ? "" : "a node must show a certificate of this cluster";
-            case PROGRAM -> operator || programDigests.contains(digest) ? "" : "the token is wrong";
-            case OPERATOR -> operator ? "" : "the token is not an operator's";
-        };
-    }
-
-    private static SslContextBuilder client(String authorityPem) {
-        return SslContextBuilder.forClient()
-                .trustManager(stream(authorityPem))
-                .endpointIdentificationAlgorithm(null)
-                .protocols("TLSv1.3");
-    }
-
-    private static InputStream stream(String text) {
-        return new ByteArrayInputStream(text.getBytes(UTF_8));
     }
 }

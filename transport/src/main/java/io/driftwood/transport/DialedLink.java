@@ -49,6 +49,9 @@ final class DialedLink extends SocketLink {
     private String lastRefusal = "";
     private @Nullable InetAddress lastGood;
 
+    /** While it is turned away, it shows in turn the current token and the last that was welcomed. */
+    private boolean showsWelcomedToken;
+
     /** Whether a node has ever answered that calls itself by this very address, and whether the one that is connected does. */
     private boolean isANodesOwnName;
 
@@ -195,6 +198,9 @@ final class DialedLink extends SocketLink {
     /** One connection that is being made for the link. It ends by {@link #isKept} being true, or by {@link #failed}. */
     final class Attempt {
         final InetSocketAddress to;
+        final String token = showsWelcomedToken
+                ? context.credentials.welcomedToken()
+                : context.credentials.current().token();
         private final Round of;
 
         private Attempt(Round of, InetSocketAddress to) {
@@ -232,6 +238,7 @@ final class DialedLink extends SocketLink {
     @Override
     void opened(LinkConnection opened) {
         super.opened(opened);
+        showsWelcomedToken = false;
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;
         lastRefusal = "";
@@ -261,8 +268,9 @@ final class DialedLink extends SocketLink {
             LoopThread.callBack(() -> LOG.warn("cannot connect to {}: {}", address, reason));
         lastRefusal = reason;
         if (reason.startsWith(Hello.BUSY)) return;
-        if (!context.credentials.token().isEmpty() && !context.helpers.isShutdown())
-            context.helpers.execute(context.credentials::readTokenAgain);
+        showsWelcomedToken = !showsWelcomedToken;
+        if (!context.credentials.current().token().isEmpty() && !context.helpers.isShutdown())
+            context.helpers.execute(context.credentials::reload);
         context.loop.refused(address, reason);
     }
 

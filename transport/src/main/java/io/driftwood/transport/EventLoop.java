@@ -96,7 +96,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     /** The loop of a program or an operator, which only dials. */
     public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
-        credentials.readTokenAgain();
+        credentials.reload();
         return NettyTraces.without(
                 () -> new EventLoop(threadName, new Hello(role, "", "", 0), credentials, new MemoryBudget()));
     }

@@ -18,6 +18,8 @@ import java.util.regex.Pattern;
 final class Pem {
     private static final Pattern CERTIFICATE = Pattern.compile("BEGIN\\s[^-]*CERTIFICATE[^-]*-+([^-]+)-+END");
 
+    private static final Pattern BLOCK = Pattern.compile("BEGIN\\s[^-]*-+[^-]+-+END\\s[^-]*-+");
+
     private Pem() {}
 
     /** Of the authorities, only that of this chain counts: an old one is left in the file while certificates are changed. */
@@ -26,19 +28,30 @@ final class Pem {
         Map<String, Instant> ends = new HashMap<>();
         chain.stream().map(Pem::end).min(Comparator.naturalOrder()).ifPresent(end -> ends.put("node", end));
         certificates(authoritiesPem).stream()
-                .filter(authority -> chain.stream()
-                        .anyMatch(each -> each.getIssuerX500Principal().equals(authority.getSubjectX500Principal())))
+                .filter(authority -> isBehind(authority, chain))
                 .map(Pem::end)
                 .max(Comparator.naturalOrder())
                 .ifPresent(end -> ends.put("authority", end));
         return Map.copyOf(ends);
     }
 
+    static boolean isBehind(X509Certificate authority, List<X509Certificate> chain) {
+        return chain.stream()
+                .anyMatch(each -> each.equals(authority)
+                        || each.getIssuerX500Principal().equals(authority.getSubjectX500Principal()));
+    }
+
+    /** Whether it has a block, and has ended each that it has begun. */
+    static boolean isWhole(String pem) {
+        String between = BLOCK.matcher(pem).replaceAll("");
+        return between.length() < pem.length() && !between.contains("--BEGIN");
+    }
+
     private static Instant end(X509Certificate certificate) {
         return certificate.getNotAfter().toInstant();
     }
 
-    private static List<X509Certificate> certificates(String pem) throws CertificateException {
+    static List<X509Certificate> certificates(String pem) throws CertificateException {
         List<X509Certificate> all = new ArrayList<>();
         for (Matcher found = CERTIFICATE.matcher(pem); found.find(); ) {
             var encoded = new ByteArrayInputStream(Base64.getMimeDecoder().decode(found.group(1)));

@@ -94,8 +94,9 @@ final class Sockets {
     }
 
     private void configure(Channel channel, DialedLink.@Nullable Attempt dialer) {
-        SslContext tls = dialer == null ? context.credentials.accepting : context.credentials.dialing;
-        var connection = new TcpConnection(this, channel, dialer);
+        CredentialSet credentials = context.credentials.current();
+        SslContext tls = dialer == null ? credentials.accepting() : credentials.dialing();
+        var connection = new TcpConnection(this, channel, dialer, credentials);
         connections.add(connection);
         channel.config()
                 .setAllocator(context.allocator)
@@ -155,6 +156,7 @@ final class Sockets {
     }
 
     void sweep() {
+        context.credentials.reloadIfDue(context.helpers);
         if (paused == null && crowdedSweeps > 0) crowdedSweeps--;
         for (TcpConnection connection : connections.toArray(new TcpConnection[0])) connection.sweep();
     }

@@ -17,8 +17,11 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -59,6 +62,9 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private String callerName = "";
     private @Nullable InetSocketAddress callerAddress;
 
+    /** Those that TLS was set up with, or later ones that have been found to admit its peer too. */
+    private CredentialSet credentials;
+
     private @Nullable SocketLink link;
     private @Nullable LentWrite lentWrite;
     private boolean closed;
@@ -70,7 +76,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private int silentSweeps;
     private boolean condemned;
 
-    TcpConnection(Sockets sockets, Channel channel, DialedLink.@Nullable Attempt dialer) {
+    TcpConnection(Sockets sockets, Channel channel, DialedLink.@Nullable Attempt dialer, CredentialSet credentials) {
+        this.credentials = credentials;
         this.sockets = sockets;
         this.context = sockets.context;
         this.channel = channel;
@@ -98,8 +105,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void channelActive(ChannelHandlerContext handler) {
-        if (dialer != null)
-            greet(context.hello.showing(context.credentials.token()).write());
+        if (dialer != null) greet(context.hello.showing(dialer.token).write());
     }
 
     @Override
@@ -181,6 +187,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
             refuse(refusal);
             return;
         }
+        context.credentials.welcomed(attempt.token);
         long process = answer.i64();
         String advertised = answer.string();
         if (attempt.isKept(advertised)) open(attempt.link(), process, newestVersion);
@@ -189,7 +196,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private void greeted(Hello hello) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        String refusal = context.credentials.refusal(hello, tls != null, tls != null && isCertified(tls));
+        String token = tls == null ? "" : Credentials.digest(hello.token());
+        String refusal = context.credentials
+                .current()
+                .refusal(hello.role(), token, tls != null, !peerChain().isEmpty());
         if (refusal.isEmpty()) refusal = sockets.admission.refusal(hello.role());
         if (!refusal.isEmpty()) {
             refuse(refusal);
@@ -202,7 +212,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         }
         greet(context.hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
-        String token = tls == null ? "" : Credentials.digest(hello.token());
+
         open(
                 new AcceptedLink(
                         context, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where),
@@ -210,12 +220,30 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
                 hello.versions().newest());
     }
 
-    private static boolean isCertified(SslHandler tls) {
+    /** Empty unless the peer has shown a certificate. */
+    private List<X509Certificate> peerChain() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null) return List.of();
         try {
-            return tls.engine().getSession().getPeerCertificates().length > 0;
+            return Stream.of(tls.engine().getSession().getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toList();
         } catch (SSLPeerUnverifiedException e) {
-            return false;
+            return List.of();
         }
+    }
+
+    /** Why a peer that was once let in would not be now, or nothing. */
+    private String whyUnwelcome(SocketLink open) {
+        if (open.newestVersion < context.hello.versions().oldest())
+            return "the cluster has left its version of the protocol behind";
+        CredentialSet current = context.credentials.current();
+        if (current == credentials) return "";
+        if (!current.refusal(open.role(), open.token(), true, true).isEmpty()) return "its token has been withdrawn";
+        if (open.role() == Link.Role.NODE && !current.stillTrusts(peerChain(), credentials))
+            return "the authority of the certificate that it showed has been withdrawn";
+        credentials = current;
+        return "";
     }
 
     private void open(SocketLink opened, long process, int newestVersion) {
@@ -302,10 +330,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     void sweep() {
         decoder.sweep();
         if (handshake != null) handshake.sweep();
-        if (link != null && link.newestVersion < context.hello.versions().oldest()) {
-            context.complain(
-                    "closed the link with " + link + ": the cluster has left its version of the protocol behind");
-            close();
+        String unwelcome = link == null ? "" : whyUnwelcome(link);
+        if (!unwelcome.isEmpty()) {
+            context.complain("closed the link with " + link + ": " + unwelcome);
+            // All of a node's connections may be due at once.
+            context.deferred.add(this::close);
             return;
         }
         if (link != null) {
@@ -339,7 +368,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (link != null && link.twin != null) return DIALED_PATIENCE_SWEEPS;
         if (dialer == null) return LONG_PATIENCE_SWEEPS;
         if (link != null) return DIALED_PATIENCE_SWEEPS;
-        return context.credentials.dialing == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
+        return credentials.dialing() == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
     }
 
     /** A failed handshake is announced here, and closes the channel, before it is thrown. */

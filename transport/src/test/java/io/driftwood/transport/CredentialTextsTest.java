@@ -30,7 +30,7 @@ class CredentialTextsTest {
     void aTokenIsFoundHoweverItWasPasted(@TempDir Path directory) throws IOException {
         for (String form : FORMS) {
             Files.writeString(directory.resolve(Credentials.TOKEN_FILE), form.replace("X", HEX));
-            assertEquals(HEX, CredentialTexts.readToken(directory), form);
+            assertEquals(HEX, read(directory, "token").token(), form);
         }
     }
 
@@ -48,8 +48,13 @@ class CredentialTextsTest {
         assertRefused(directory, "Save it as UTF-8");
     }
 
+    private static CredentialTexts read(Path directory, String name) {
+        return CredentialTexts.read(directory, List.of(name));
+    }
+
     private static void assertRefused(Path directory, String cause) {
-        var thrown = assertThrows(IllegalArgumentException.class, () -> CredentialTexts.readToken(directory));
+        var thrown = assertThrows(
+                IllegalArgumentException.class, () -> read(directory, "token").token());
         assertTrue(String.valueOf(thrown.getMessage()).contains(cause), thrown.getMessage());
     }
 
@@ -58,10 +63,10 @@ class CredentialTextsTest {
         Path file = directory.resolve("digests");
         for (String form : FORMS) {
             Files.writeString(file, form.replace("X", HEX.toUpperCase(Locale.ROOT)));
-            assertEquals(List.of(HEX), CredentialTexts.readDigests(directory, "digests"), form);
+            assertEquals(List.of(HEX), read(directory, "digests").digests("digests"), form);
         }
         String revoked = Credentials.digest("revoked");
         Files.writeString(file, "# " + revoked + "\n; " + revoked + "\n" + revoked + "0\n" + HEX + "  token\n");
-        assertEquals(List.of(HEX), CredentialTexts.readDigests(directory, "digests"));
+        assertEquals(List.of(HEX), read(directory, "digests").digests("digests"));
     }
 }

@@ -4,12 +4,18 @@ import io.driftwood.admin.StatusText;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.system.PortRange;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -167,6 +173,30 @@ abstract class ClusterCase {
 
     String logOf(int number) throws IOException {
         return Files.readString(cluster().log(number));
+    }
+
+    /** @param refusal what each seed is to say to these credentials of an operator, or nothing if it is to let them in */
+    void awaitEveryNode(String refusal, String authority, String token) {
+        for (String node : cluster().seeds()) {
+            await(node + " to say '" + refusal + "'", () -> {
+                try (Operator operator = Operator.connect(Options.seeds(node).credentials(authority, token))) {
+                    operator.nodeStatus(node);
+                    return refusal.isEmpty();
+                } catch (DriftwoodException e) {
+                    return !refusal.isEmpty() && String.valueOf(e.getMessage()).contains(refusal);
+                }
+            });
+        }
+    }
+
+    /** What a node gives to Prometheus now. */
+    String metricsOf(int number) {
+        URI metrics = URI.create("http://" + cluster().httpAddress(number) + "/metrics");
+        try (InputStream in = metrics.toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Waits until every member of every shard is in place and counts the same objects as its peers. */

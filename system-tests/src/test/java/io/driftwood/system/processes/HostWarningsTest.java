@@ -1,6 +1,5 @@
 package io.driftwood.system.processes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -11,8 +10,6 @@ import io.driftwood.server.Certificates;
 import io.driftwood.system.Commands;
 import io.driftwood.testing.Timed;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,16 +64,13 @@ class HostWarningsTest extends ClusterCase {
         new Commands(directory()).fails("status --dir " + home, "certificate has expired");
     }
 
-    private double secondsLeft(String certificate) throws IOException {
+    private double secondsLeft(String certificate) {
         String series = "driftwood_certificate_left_seconds{certificate=\"" + certificate + "\"} ";
-        URI metrics = URI.create("http://" + cluster().httpAddress(1) + "/metrics");
-        try (InputStream in = metrics.toURL().openStream()) {
-            return new String(in.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith(series))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
-                    .findAny()
-                    .orElseThrow();
-        }
+        return metricsOf(1)
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .findAny()
+                .orElseThrow();
     }
 }

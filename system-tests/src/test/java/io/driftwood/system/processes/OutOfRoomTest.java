@@ -1,6 +1,5 @@
 package io.driftwood.system.processes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,7 +17,6 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -144,7 +142,7 @@ class OutOfRoomTest extends ClusterCase {
                         status.shortages().stream().map(Shortage::cause).toList());
                 String metric =
                         "driftwood_shortage_shards{cause=\"" + cause.name().toLowerCase(Locale.ROOT) + "\"}";
-                assertTrue(metricsOf(status.coordinator()).contains(metric));
+                assertTrue(metricsOf(cluster().numberOf(status.coordinator())).contains(metric));
                 return String.valueOf(full.getMessage());
             } catch (RefusedException | OutcomeUnknownException slow) {
                 continue; // A busy machine may not answer in time.
@@ -158,13 +156,6 @@ class OutOfRoomTest extends ClusterCase {
     private void step(Consumer<Scope> work, Duration deadline) {
         try (Scope scope = Objects.requireNonNull(heap).scope(deadline)) {
             work.accept(scope);
-        }
-    }
-
-    private String metricsOf(int node) throws IOException {
-        URI page = URI.create("http://" + cluster().httpAddress(cluster().numberOf(node)) + "/metrics");
-        try (var in = page.toURL().openStream()) {
-            return new String(in.readAllBytes(), UTF_8);
         }
     }
 

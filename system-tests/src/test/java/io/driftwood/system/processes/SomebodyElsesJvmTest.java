@@ -1,15 +1,19 @@
 package io.driftwood.system.processes;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.server.Certificates;
 import io.driftwood.wire.AdminCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -61,16 +65,23 @@ class SomebodyElsesJvmTest extends ClusterCase {
         Process guest = launch(Guest.class, "blocks the JDK's threads");
         await("the program to start", () -> output().contains("ready") || !guest.isAlive());
         assertTrue(output().contains("ready"), output());
-        Path tokenFile = Objects.requireNonNull(cluster.programCredentials()).resolve("token");
-        String token = Files.readString(tokenFile);
-        Files.writeString(tokenFile, "a token that keeps it from joining again");
+        // The nodes take a certificate that the program does not trust. Its connections go on, but it can make no more.
+        Path inUse = directory().resolve("cluster/credentials");
+        Path fresh = directory().resolve("fresh");
+        Certificates.make(fresh, Certificates.FOR_EVER);
+        String authority = Files.readString(fresh.resolve("node/ca.pem"));
+        for (String file : List.of("node/ca.pem", "operator/ca.pem"))
+            Files.writeString(inUse.resolve(file), authority, APPEND);
+        for (String file : List.of("node/node.pem", "node/node.key"))
+            Files.copy(fresh.resolve(file), inUse.resolve(file), REPLACE_EXISTING);
+        awaitEveryNode("", authority, Files.readString(inUse.resolve("operator/token")));
         int id = cluster.await("list it", PATIENCE, status -> !status.programs().isEmpty())
                 .programs()
                 .getFirst()
                 .id();
         cluster.operator().ask(AdminCommand.EVICT, String.valueOf(id));
         await("a try at joining again to fail", () -> output().contains("could not join again"));
-        Files.writeString(tokenFile, token);
+        Files.writeString(inUse.resolve("program/ca.pem"), authority, APPEND);
         assertEndsWell(guest);
         assertFalse(output().contains("the JVM is exiting"), output());
     }

@@ -1,0 +1,158 @@
+package io.driftwood.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.driftwood.platform.Link.Role;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One party's {@link Credentials} as they were at one moment. */
+record CredentialSet(
+        @Nullable SslContext dialing,
+        @Nullable SslContext accepting,
+        String token,
+        List<X509Certificate> authorities,
+        Map<String, Instant> expiries,
+        List<String> programDigests,
+        List<String> operatorDigests) {
+    static final CredentialSet NONE = new CredentialSet(null, null, "", List.of(), Map.of(), List.of(), List.of());
+
+    /** The JDK would keep 20,480, and any stranger can make one. */
+    private static final int MAX_CACHED_SESSIONS = 256;
+
+    private static final int MAX_HANDSHAKE_STEPS = 32;
+    private static final int HANDSHAKE_BYTES = 64 << 10;
+
+    static CredentialSet ofToken(String authorityPem, String token) {
+        try {
+            SslContext dialing =
+                    client(authorityPem).sslProvider(SslProvider.JDK).build();
+            return new CredentialSet(
+                    dialing, null, token, Pem.certificates(authorityPem), Map.of(), List.of(), List.of());
+        } catch (SSLException | CertificateException | IllegalArgumentException e) {
+            throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
+        }
+    }
+
+    /** Netty uses BoringSSL for it where that loads, since the JDK makes a byte of garbage for each that it decrypts. */
+    static CredentialSet ofNode(CredentialTexts files) {
+        String authority = files.text(Credentials.AUTHORITY_FILE);
+        String certificate = files.text(Credentials.CERTIFICATE_FILE);
+        String key = files.text(Credentials.KEY_FILE);
+        try {
+            return new CredentialSet(
+                    client(authority)
+                            .keyManager(stream(certificate), stream(key))
+                            .build(),
+                    SslContextBuilder.forServer(stream(certificate), stream(key))
+                            .trustManager(stream(authority))
+                            .sessionCacheSize(MAX_CACHED_SESSIONS)
+                            .clientAuth(ClientAuth.OPTIONAL)
+                            .protocols("TLSv1.3")
+                            .build(),
+                    "",
+                    Pem.certificates(authority),
+                    Pem.expiries(certificate, authority),
+                    files.digests(Credentials.PROGRAM_DIGESTS_FILE),
+                    files.digests(Credentials.OPERATOR_DIGESTS_FILE));
+        } catch (SSLException | CertificateException e) {
+            throw new IllegalArgumentException(
+                    "the credentials in " + files.directory() + " cannot be used. Is node.key the key of node.pem? "
+                            + e,
+                    e);
+        }
+    }
+
+    /**
+     * Has a node shake hands with itself, in memory. That fails just where a handshake with its peers would.
+     *
+     * @throws IllegalArgumentException if its key, its certificate and its authorities don't belong together
+     */
+    void checkAdmitsItself() {
+        if (accepting == null) return;
+        SSLEngine server = accepting.newEngine(UnpooledByteBufAllocator.DEFAULT);
+        SSLEngine client = Objects.requireNonNull(dialing).newEngine(UnpooledByteBufAllocator.DEFAULT);
+        ByteBuffer toServer = ByteBuffer.allocate(HANDSHAKE_BYTES);
+        ByteBuffer toClient = ByteBuffer.allocate(HANDSHAKE_BYTES);
+        ByteBuffer plain = ByteBuffer.allocate(HANDSHAKE_BYTES);
+        try {
+            for (int step = 0; step < MAX_HANDSHAKE_STEPS; step++) {
+                advance(client, toClient, toServer, plain);
+                advance(server, toServer, toClient, plain);
+            }
+            server.getSession().getPeerCertificates();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException(
+                    "node.pem must go with node.key, be signed by an authority in ca.pem, and not have expired ("
+                            + e.getMessage() + ")",
+                    e);
+        } finally {
+            ReferenceCountUtil.release(client);
+            ReferenceCountUtil.release(server);
+        }
+    }
+
+    private static void advance(SSLEngine engine, ByteBuffer received, ByteBuffer sent, ByteBuffer plain)
+            throws SSLException {
+        engine.unwrap(received.flip(), plain.clear());
+        received.compact();
+        for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) task.run();
+        engine.wrap(plain.limit(0), sent);
+    }
+
+    /** Why the peer may not have the role that it asks for, or nothing if it may. */
+    String refusal(Role role, String tokenDigest, boolean encrypted, boolean certified) {
+        if (accepting == null) return "";
+        if (!encrypted) return "this cluster requires TLS and credentials";
+        // Comparing digests leaks nothing of a token through timing. An operator may do all that a program may.
+        boolean operator = operatorDigests.contains(tokenDigest);
+        return switch (role) {
+            case NODE -> certified ? "" : "a node must show a certificate of this cluster";
+            case PROGRAM -> operator || programDigests.contains(tokenDigest) ? "" : "the token is wrong";
+            case OPERATOR -> operator ? "" : "the token is not an operator's";
+        };
+    }
+
+    /**
+     * Whether it still has the authorities by which an earlier set accepted a peer's chain. The chain is not verified again: that would
+     * take the loop milliseconds, and would end the connections that have outlived a certificate just as an operator replaces it.
+     */
+    boolean stillTrusts(List<X509Certificate> chain, CredentialSet earlier) {
+        return earlier.authorities.stream()
+                .filter(authority -> Pem.isBehind(authority, chain))
+                .allMatch(authority -> authorities.stream()
+                        .anyMatch(kept -> kept.getPublicKey().equals(authority.getPublicKey())));
+    }
+
+    private static SslContextBuilder client(String authorityPem) {
+        return SslContextBuilder.forClient()
+                .trustManager(stream(authorityPem))
+                .endpointIdentificationAlgorithm(null)
+                .protocols("TLSv1.3");
+    }
+
+    private static InputStream stream(String text) {
+        return new ByteArrayInputStream(text.getBytes(UTF_8));
+    }
+
+    @Override
+    public String toString() {
+        return "credentials"; // never the token
+    }
+}
