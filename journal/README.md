@@ -72,6 +72,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Undoing a change to a root](protected-roots.md) | A protected root pins its former targets, and a program puts one back by a ticket | A put-back is then an ordinary change of a root, and needs no rule of its own |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
+| [Changing credentials](reloading-credentials.md) | Compare the files' texts every second, take a set only whole, and close what it no longer admits | A change of the authority took three restarts of every node |
+| [Histograms and alerts](histograms.md) | Fixed buckets, filled for each frame, entry and batch | They add up over 400 nodes, and cost no work for each request |
 | [Rolling upgrades](rolling-upgrades.md) | One version is in force for the wire and the logs. An operator raises it, and each group switches in its own log | Every release so far had stopped every node and program |
 | [Slow nodes](slow-nodes.md) | Compare each node's own delays with the median, and mark an outlier in the map | One throttled node made p99 8 to 20 times as long, under "All is well" |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
