@@ -96,14 +96,28 @@ final class Images {
 
     /** The key's entry, or the complement of where it would go. It fails as a shard would. */
     static int search(byte[] table, byte[] key) {
+        int entry = searchAnywhere(table, key);
+        if (entry == TableLayout.NOT_COVERED) throw new ConflictException("the table does not cover the key");
+        return entry;
+    }
+
+    static Lookup lookUp(View table, byte[] key) {
+        int entry = search(table.image(), key);
+        Ref value = entry < 0 ? null : table.getRef(entry);
+        return new Lookup(table.ref(), table.getLong(TableLayout.TAG), table.refCount(), value, null);
+    }
+
+    static boolean covers(byte[] table, byte[] key) {
+        return TableLayout.isTable(Bytes.i64(table, 0)) && searchAnywhere(table, key) != TableLayout.NOT_COVERED;
+    }
+
+    private static int searchAnywhere(byte[] table, byte[] key) {
         long header = Bytes.i64(table, 0);
         if (!TableLayout.isTable(header)) throw new BadArgumentException("the object is not a table");
-        int entry = TableLayout.search(ObjectLayout.refs(header), blob -> {
+        return TableLayout.search(ObjectLayout.refs(header), blob -> {
             int from = ObjectLayout.blobOffset(table, 0, blob);
             return Arrays.compareUnsigned(key, 0, key.length, table, from, ObjectLayout.blobOffset(table, 0, blob + 1));
         });
-        if (entry == TableLayout.NOT_COVERED) throw new ConflictException("the table does not cover the key");
-        return entry;
     }
 
     static int checkCapacity(int capacity) {

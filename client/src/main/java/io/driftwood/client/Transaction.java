@@ -10,7 +10,6 @@ import io.driftwood.client.internal.transactions.WriteSet;
 import io.driftwood.client.internal.watches.ReadSet;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,26 +186,31 @@ public final class Transaction {
         return readAsync(object, path).thenApply(view -> view);
     }
 
-    /** As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. */
+    /**
+     * As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. If this attempt has read
+     * the table whole, that reading is used, since the commit validates it anyway.
+     */
     public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable ReadPath path) {
         checkRunning();
+        View whole = isNew(table) || writes.changes(table.id) ? null : readings.latest(idOf(table));
+        if (whole != null && Images.covers(whole.image(), key)) return withValue(Images.lookUp(whole, key), path);
         CompletableFuture<Lookup> found;
         if (isNew(table) || writes.changes(table.id)) {
-            found = readAsync(table, ReadPath.NONE).thenApply(view -> lookUpIn(view, key));
+            found = readAsync(table, ReadPath.NONE).thenApply(view -> Images.lookUp(view, key));
         } else {
             boolean isUnchanged = writes.all.isEmpty();
             found = readings.lookUp(table, key.clone(), isUnchanged ? path : null);
             if (isUnchanged) return found;
         }
-        if (path == null) return found;
-        return found.thenCompose(entry -> readUnlessNull(entry.value(), path)
-                .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), entry.value(), view)));
+
+        return found.thenCompose(entry -> withValue(entry, path));
     }
 
-    private Lookup lookUpIn(View table, byte[] key) {
-        int entry = Images.search(table.image(), key);
-        Ref value = entry < 0 ? null : table.getRef(entry);
-        return new Lookup(table.ref(), table.getLong(TableLayout.TAG), table.refCount(), value, null);
+    private CompletableFuture<Lookup> withValue(Lookup entry, @Nullable ReadPath path) {
+        Ref value = entry.value();
+        if (path == null || value == null) return CompletableFuture.completedFuture(entry);
+        return (path == ReadPath.NONE ? recall(value) : readAsync(value, path))
+                .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), value, view));
     }
 
     /** The first so many writes, and the new objects as they then were. */
