@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.BackupScenario;
 import io.driftwood.torture.fault.ChurnScenario;
 import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.CoordinatorLinkCut;
@@ -167,6 +168,9 @@ final class Round {
         if (scenario == Scenario.DEPARTURES) amongFaults(faultsMs).departures(root);
         if (scenario == Scenario.COSTLY_ATTACKS)
             new CostlyAttacks(context.testbed(), poller, recorder, context.access(), context.random()).perform();
+        if (scenario == Scenario.BACKUPS)
+            new BackupScenario(context.testbed(), recorder, context.access(), directory)
+                    .perform(root, amongFaults(faultsMs).faults());
         if (scenario == Scenario.TICKETS) ticketsAndRestore().tickets();
         if (scenario == Scenario.RESTORE) ticketsAndRestore().restore();
         if (scenario == Scenario.NEW_CREDENTIALS)

@@ -30,6 +30,8 @@ enum Scenario {
     DEPARTURES,
     /** A hostile client sends few bytes that cost much. */
     COSTLY_ATTACKS,
+    /** Backups are taken among faults, restored and read. */
+    BACKUPS,
     /** Nodes keep restarting and programs keep dying, while the heap is tight. */
     CHURN,
     COORDINATOR_CUT,
@@ -54,7 +56,7 @@ enum Scenario {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case OVERLOAD, LARGE_HEAP, DEPARTURES, COSTLY_ATTACKS, CHURN -> 0;
+            case OVERLOAD, LARGE_HEAP, DEPARTURES, COSTLY_ATTACKS, BACKUPS, CHURN -> 0;
             case MID_COMMIT, DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS ->
                 0;
         };

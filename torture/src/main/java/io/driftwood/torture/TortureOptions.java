@@ -69,6 +69,7 @@ public record TortureOptions(
                                         Scenario.LARGE_HEAP,
                                         Scenario.DEPARTURES,
                                         Scenario.COSTLY_ATTACKS,
+                                        Scenario.BACKUPS,
                                         Scenario.CHURN,
                                         Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
@@ -119,7 +120,8 @@ public record TortureOptions(
                 Scenario.OVERLOAD,
                 Scenario.LARGE_HEAP,
                 Scenario.DEPARTURES,
-                Scenario.COSTLY_ATTACKS));
+                Scenario.COSTLY_ATTACKS,
+                Scenario.BACKUPS));
         scenarios.removeIf(scenario -> scenario.lanes() > 0 && scenario != Scenario.ONE_NODE_PAUSED
                 ? faults().isEmpty()
                 : !wants(scenario.word()));

@@ -18,7 +18,8 @@ public final class Checker {
 
     public List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
-        for (History timeline : RestoreBranches.of(history)) violations.addAll(checkObjects(timeline));
+        for (History timeline : RestoreBranches.of(BackupReads.backdate(history)))
+            violations.addAll(checkObjects(timeline));
         violations.addAll(OutcomeCheck.check(history));
         for (List<Call> calls : history.byKey(LoadNames.FOLLOW))
             WatchCheck.check(calls).ifPresent(violations::add);

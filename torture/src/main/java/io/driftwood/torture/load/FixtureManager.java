@@ -89,6 +89,18 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
         });
     }
 
+    /** The part of the audit that only reads, and a walk that would meet any dangling reference. */
+    public void auditBackup(String root) {
+        perform((session, scope) -> {
+            new RegisterLoad(session, recorder, Fixtures.open(session, scope, root), root).audit(scope);
+            new AtomicBatchLoad(session, scope, root).audit(scope);
+            new LedgerLoad(session, scope, root).surveyAll(scope);
+            new CollectionsLoad(session, scope, root).audit(scope);
+            ReplanLoad.open(session, root).audit();
+            return ReachabilityWalk.take(session, scope, roots(session, scope));
+        });
+    }
+
     public List<String> roots() {
         return perform(FixtureManager::roots);
     }

@@ -131,6 +131,10 @@ final class LedgerLoad {
         });
     }
 
+    void surveyAll(Scope scope) {
+        for (Bank bank : banks) session.insist(() -> survey(scope, bank));
+    }
+
     private Bank anyBank() {
         return RecordingSession.any(banks);
     }

@@ -121,12 +121,39 @@ public final class Testbed implements AutoCloseable {
         Path backup = directory.resolve("backup");
         Path restored = directory.resolve("restored");
         clusterName = drawClusterName();
-        List<Object> command = new ArrayList<>(nodeCommand.subList(0, nodeCommand.indexOf("node")));
-        command.addAll(List.of("restore", "--from", backup, "--to", restored, "--cluster", clusterName));
-        Os.run(command.toArray());
+        run("restore", "--from", backup, "--to", restored, "--cluster", clusterName);
         for (NodeProcess node : nodes) node.disk().replaceWith(restored.resolve(node.name()));
         Os.delete(backup);
         Os.delete(restored);
+    }
+
+    /** Starts a cluster of three nodes on what {@code driftwood backup} made. Its files go in the other directory. */
+    public Testbed startOn(Path backup, Path other) {
+        var restored = new Testbed(other, nodeCommand, programOptions, false);
+        restored.addFirstNodes(SEEDS);
+        Path plan = other.resolve("plan");
+        String addresses = String.join(",", restored.seeds());
+        run("restore", "--from", backup, "--plan", plan, "--cluster", restored.clusterName, "--nodes", addresses);
+        for (NodeProcess node : restored.nodes)
+            run(
+                    "restore",
+                    "--from",
+                    backup,
+                    "--plan",
+                    plan,
+                    "--node",
+                    node.address(),
+                    "--to",
+                    node.disk().data());
+        restored.nodes.forEach(NodeProcess::start);
+        return restored;
+    }
+
+    /** @throws IllegalStateException if this command of {@code driftwood} fails */
+    public void run(Object... words) {
+        List<Object> command = new ArrayList<>(nodeCommand.subList(0, nodeCommand.indexOf("node")));
+        command.addAll(List.of(words));
+        Os.run(command.toArray());
     }
 
     public void destroy(NodeProcess node) {

@@ -341,6 +341,19 @@ class CheckerTest {
     }
 
     @Test
+    void anOnlineBackupHasAllThatWasConfirmedBeforeItAndNothingLater() {
+        String past = """
+                0-1 counter add done result=0
+                10-20 watch online_backup done key=b1
+                12-13 counter add done result=1
+                25-26 counter add done result=2""";
+        passes(past, "40-41 counter read done who=b1 result=1");
+        passes(past, "40-41 counter read done who=b1 result=2");
+        breaks(LINEARIZABLE, past, "40-41 counter read done who=b1 result=0");
+        breaks(LINEARIZABLE, past, "40-41 counter read done who=b1 result=3");
+    }
+
+    @Test
     void aShardMustServeAgainOnceAnAttackIsOver() {
         String attack = "0-30000 fault poison done";
         passes(attack, "8000-8100 watch served done key=poison result=1");
