@@ -157,7 +157,9 @@ final class Checkpointer {
         }
         if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();
         // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
-        long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
+        // To replay much more than this would take longer than that copy.
+        long spareBytes = Math.max(context.settings().checkpointLogBytes(), machine.sizeBytes()) / 2;
+        long spare = squeezed ? from : keeping(spareBytes, maxEntries / 2);
         long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, maxEntries + entryShare));
         // A follower that is waiting for room itself would otherwise keep its leader from ever making any.
         boolean isUrgent = budget.pressure() == DiskBudget.Pressure.URGENT
