@@ -303,16 +303,22 @@ public final class Replication {
         reviewedNs = context.nowNs();
         DiskShares.review(context.storage().budget(), members);
         context.storage().endOversizedSegment();
-        // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
-        long expectedBytes = 2 * context.settings().checkpointLogBytes();
-        for (Member member : members)
-            expectedBytes += member.applier()
-                    .checkpointer()
-                    .thresholdBytes(member.applier().machine());
-        boolean isLong = context.storage().logBytes() > 2 * expectedBytes
-                || context.storage().logDamage() != null
+        boolean isPressed = context.storage().logDamage() != null
                 || context.storage().budget().pressure() != DiskBudget.Pressure.NONE;
-        for (Member member : members) member.reviewLog(MAX_ENTRIES / members.size(), isLong);
+        long allBytes = 0;
+        for (Member member : members) allBytes += thresholdBytes(member);
+        for (Member member : members) {
+            // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
+            // A small one, such as the directory, lets go far sooner than a large one, since its checkpoint is cheap.
+            long expectedBytes = 2 * context.settings().checkpointLogBytes()
+                    + Math.min(allBytes, members.size() * thresholdBytes(member));
+            member.reviewLog(
+                    MAX_ENTRIES / members.size(), isPressed || context.storage().logBytes() > 2 * expectedBytes);
+        }
+    }
+
+    private static long thresholdBytes(Member member) {
+        return member.applier().checkpointer().thresholdBytes(member.applier().machine());
     }
 
     public @Nullable Group group(int group) {
