@@ -54,7 +54,7 @@ final class CheckpointPace {
 
     private double logPerByte() {
         DiskBudget budget = storage.budget();
-        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 1.25);
+        return Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
     }
 
     boolean claim(Checkpointer checkpointer) {

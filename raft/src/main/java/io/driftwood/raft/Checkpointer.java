@@ -77,7 +77,7 @@ final class Checkpointer {
 
     /** How much log is worth a checkpoint of this machine. */
     long thresholdBytes(@Nullable StateMachine machine) {
-        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes() / 2);
+        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes());
     }
 
     /** Before packing, as all sizes here are: what is zero now may not be so at the next checkpoint. */
