@@ -95,14 +95,27 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Option(
             names = "--rate",
+            split = ",",
             paramLabel = "R",
-            description = "With --network: replans a second for each node (default: ${DEFAULT-VALUE}).")
-    private int ratePerNode = 2083;
+            description =
+                    "With --network: replans a second for each node, or several rates to run in turn (default: 2083).")
+    private List<Integer> ratesPerNode = List.of(2083);
+
+    @Option(
+            names = "--zones",
+            paramLabel = "MS",
+            description =
+                    "With --network: spreads the nodes and planners over three zones, with this round trip between them.")
+    private double zoneRoundTripMs;
+
+    @Option(names = "--insecure", description = "With --network: charges nothing for TLS.")
+    private boolean insecure;
 
     @Option(
             names = "--millis",
             paramLabel = "MS",
-            description = "With --network: how much virtual time to measure (default: ${DEFAULT-VALUE}).")
+            description =
+                    "With --network: how much virtual time to measure before the burst, and again after it (default: ${DEFAULT-VALUE}).")
     private int measuredMs = 500;
 
     static final class Kinds implements Iterable<String> {
@@ -135,9 +148,15 @@ final class SimulateCommand implements Callable<Integer> {
             case "tunnel" -> CostModel.TUNNEL;
             default -> throw new IllegalArgumentException("a network is `ordinary` or `tunnel`");
         };
-        if (roundTripMs != null) costs = costs.withNetwork((long) (roundTripMs * 1e6), costs.tunnelNs());
+        long roundTripNs = roundTripMs == null ? costs.delays().roundTripNs() : (long) (roundTripMs * 1e6);
+        long zoneRoundTripNs = (long) (zoneRoundTripMs * 1e6);
+        if (zoneRoundTripNs != 0 && zoneRoundTripNs < roundTripNs)
+            throw new IllegalArgumentException("the round trip between zones can't be shorter than that within one");
+        costs = costs.with(new CostModel.Delays(
+                        roundTripNs, zoneRoundTripNs, costs.delays().tunnelNs()))
+                .with(insecure ? CostModel.Overheads.MEASURED.withoutTls() : CostModel.Overheads.MEASURED);
         int plannerCount = planners != null ? planners : Math.ceilDiv(3 * scale, 10);
-        var load = new LatencySimulation.Load(scale, plannerCount, ratePerNode, measuredMs);
+        var load = new LatencySimulation.Load(scale, plannerCount, ratesPerNode, measuredMs);
         LatencySimulation.run(load, costs, seed == null ? from : seed, System.out);
         return 0;
     }

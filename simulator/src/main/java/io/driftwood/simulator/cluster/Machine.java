@@ -110,7 +110,7 @@ public final class Machine {
         return new NodeSettings(
                 Cluster.NAME,
                 host.address(),
-                Site.ofHost(host.toString()),
+                new Site(host.zone(), "", host.toString()),
                 cluster.seeds(),
                 tuning.memoryLimitBytes(),
                 tuning.directory(),

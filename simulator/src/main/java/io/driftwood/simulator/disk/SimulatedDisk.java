@@ -2,6 +2,7 @@ package io.driftwood.simulator.disk;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.StillLoop;
+import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Storage;
@@ -314,6 +315,7 @@ public final class SimulatedDisk {
         public void write(
                 IoQueue kind, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
             checkAligned(offset, from.limit());
+            if (loop instanceof SimulatedProcess process) process.payForDiskWrite();
             var write = new Write(name, Math.toIntExact(offset), from, sync);
             submit(kind, new Operation(write::begin, write::end, afterTransfer(from.limit(), completion)));
         }

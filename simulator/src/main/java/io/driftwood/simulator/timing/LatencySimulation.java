@@ -1,34 +1,44 @@
 package io.driftwood.simulator.timing;
 
 import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
 
-import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.CostModel;
-import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.wire.CycleStatus;
 import java.io.PrintStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 
 /**
  * How long replans would take in a cluster of any size, on any network. It is a simulation: it has queues, turns and
  * batches, but no stalls of a machine, a disk or a JVM. docs/scaling.md says how well it predicts real runs.
+ *
+ * <p>Cycles run back to back throughout. Each rate has a warm-up, a steady stretch, a burst, and then the steady rate again. If the
+ * last differs from the first, the cluster was not steady, or the burst has tipped it into a worse state.
  */
 public final class LatencySimulation {
-    private static final int ORDERS_PER_NODE = 1024;
-    private static final long STEP_NS = 100 * MS;
+    private static final int ORDERS_PER_NODE = 2048;
+    private static final int ENTRY_CACHE_BYTES = 2 << 20;
+
+    /** Processes review their routes four times a second, and change them at the second review. */
+    private static final long WARM_UP_NS = 800 * MS;
+
+    private static final long BURST_NS = 100 * MS;
+    private static final double BURST_FACTOR = 1.5;
+    private static final String ROW = "%-9s %10s %7s %7s %7s %5s %6s %7s %9s %9s  %s%n";
 
     private final TimedCluster timed;
     private final List<SimulatedProcess> nodes;
     private final List<SimulatedProcess> planners;
     private final PrintStream out;
 
-    /** @param measuredMs after a warm-up as long, and one at a tenth of the rate, for links, routes and blanks */
-    public record Load(int nodes, int planners, int replansPerNodePerS, int measuredMs) {}
-
-    private record Usage(long packets, long nodesBusyNs, long plannersBusyNs) {}
+    /** @param measuredMs the length of the steady stretch, and of the one after the burst */
+    public record Load(int nodes, int planners, List<Integer> replansPerNodePerS, int measuredMs) {}
 
     private LatencySimulation(TimedCluster timed, PrintStream out) {
         this.timed = timed;
@@ -39,21 +49,24 @@ public final class LatencySimulation {
         planners = timed.planners.stream().map(planner -> planner.process).toList();
     }
 
-    /** Returns the measured replans. */
-    public static ReplanTimes run(Load load, CostModel costs, long seed, PrintStream out) {
+    public static void run(Load load, CostModel costs, long seed, PrintStream out) {
         if (load.nodes < 3) throw new IllegalArgumentException("a cluster needs at least 3 nodes");
-        if (load.planners < 1 || load.replansPerNodePerS < 1 || load.measuredMs < 1)
+        if (load.planners < 1 || load.replansPerNodePerS.stream().anyMatch(rate -> rate < 1) || load.measuredMs < 1)
             throw new IllegalArgumentException("the planners, the rate and the time must be at least 1");
         out.printf("A simulation of %s, with %s.%n", load, costs);
-        try (TimedCluster timed = new TimedCluster(load.nodes, load.planners, ORDERS_PER_NODE, costs, seed)) {
-            return new LatencySimulation(timed, out).run(load);
+        Tuning tuning = Tuning.PRODUCTION.withEntryCache(ENTRY_CACHE_BYTES);
+        try (var timed = new TimedCluster(
+                load.nodes, load.planners, ORDERS_PER_NODE, costs, seed, UnaryOperator.identity(), tuning)) {
+            var orders = new SkewedOrders(timed.cluster.openShards().length, ORDERS_PER_NODE, new SeededRandom(seed));
+            for (TimedPlanner planner : timed.planners) planner.pickFrom(orders);
+            new LatencySimulation(timed, out).run(load);
         }
     }
 
-    private ReplanTimes run(Load load) {
-        double rate = (double) load.nodes * load.replansPerNodePerS;
+    private void run(Load load) {
+        out.println("Packets are for each replan. The loops' busy time is given as the mean and the most.");
         out.printf(
-                "%-10s %10s %8s %8s %8s %7s %7s %8s %6s %8s  %s%n",
+                ROW,
                 "",
                 "replans/s",
                 "p50 ms",
@@ -64,43 +77,59 @@ public final class LatencySimulation {
                 "packets",
                 "nodes",
                 "planners",
-                "cycle");
-        timed.offer(rate / 10);
-        measure("a tenth", 10 * STEP_NS);
-        timed.offer(rate);
-        for (long leftNs = load.measuredMs * MS; leftNs > 0; leftNs -= STEP_NS) measure("warm-up", STEP_NS);
-        return measure("measured", load.measuredMs * MS);
+                "cycles");
+        timed.offer(load.nodes * load.replansPerNodePerS.getFirst() / 10.0);
+        measure("a tenth", SECOND);
+        timed.collectForEver();
+        for (int ratePerNode : load.replansPerNodePerS) {
+            double rate = (double) load.nodes * ratePerNode;
+            timed.offer(rate);
+            measure("warm-up", WARM_UP_NS);
+            out.println("  " + measure("steady", load.measuredMs * MS));
+            timed.offer(rate * BURST_FACTOR);
+            measure("burst", BURST_NS);
+            timed.offer(rate);
+            measure("draining", BURST_NS);
+            out.println("  " + measure("after", load.measuredMs * MS));
+        }
     }
 
-    /** Packets are for each replan, and the loops are busy for the mean share of the time that is shown. */
-    private ReplanTimes measure(String name, long durationNs) {
-        Usage before = usage();
+    /** Prints a row, and returns its packets by kind. */
+    private String measure(String name, long durationNs) {
+        var packets = new PacketCensus();
+        timed.net.tapPackets(packets::count);
+        long[] nodesBefore = busyNs(nodes);
+        long[] plannersBefore = busyNs(planners);
         ReplanTimes times = timed.run(durationNs);
-        Usage after = usage();
         CycleStatus cycle = timed.cluster.cycle();
         out.printf(
-                "%-10s %,10.0f %8.2f %8.2f %8.2f %6.1f%% %7d %8.1f %5.0f%% %7.0f%%  %s%n",
+                ROW,
                 name,
-                times.done() * 1e9 / durationNs,
-                times.doneMs(50),
-                times.doneMs(99),
-                times.doneMs(99.9),
-                100.0 * times.conflicts() / times.done(),
+                String.format("%,.0f", times.done() * 1e9 / durationNs),
+                String.format("%.2f", times.doneMs(50)),
+                String.format("%.2f", times.doneMs(99)),
+                String.format("%.2f", times.doneMs(99.9)),
+                String.format("%.1f%%", 100.0 * times.conflicts() / times.done()),
                 times.refused() + times.failed(),
-                (after.packets - before.packets) / 2.0 / times.done(),
-                100.0 * (after.nodesBusyNs - before.nodesBusyNs) / nodes.size() / durationNs,
-                100.0 * (after.plannersBusyNs - before.plannersBusyNs) / planners.size() / durationNs,
-                cycle == null ? "" : cycle.cycle() + " " + cycle.phase());
-        return times;
+                String.format("%.1f", (double) packets.total() / times.done()),
+                busySince(nodesBefore, nodes, durationNs),
+                busySince(plannersBefore, planners, durationNs),
+                cycle == null
+                        ? ""
+                        : String.format(
+                                "%d, the last in %d ms; %s",
+                                timed.cluster.fullCycles(), cycle.lastCycleMs(), cycle.phase()));
+        return packets.forEachOf(times.done());
     }
 
-    private Usage usage() {
-        Stream<SimulatedHost> hosts =
-                Stream.concat(timed.cluster.machines().stream().map(Machine::host), timed.plannerHosts.stream());
-        return new Usage(hosts.mapToLong(host -> host.traffic().packets()).sum(), busyNs(nodes), busyNs(planners));
+    private static long[] busyNs(List<SimulatedProcess> processes) {
+        return processes.stream().mapToLong(SimulatedProcess::busyNs).toArray();
     }
 
-    private static long busyNs(List<SimulatedProcess> processes) {
-        return processes.stream().mapToLong(SimulatedProcess::busyNs).sum();
+    private static String busySince(long[] before, List<SimulatedProcess> processes, long durationNs) {
+        long[] busyNs = busyNs(processes);
+        Arrays.setAll(busyNs, i -> busyNs[i] - before[i]);
+        var all = Arrays.stream(busyNs).summaryStatistics();
+        return String.format("%.0f/%.0f%%", 100 * all.getAverage() / durationNs, 100.0 * all.getMax() / durationNs);
     }
 }

@@ -16,6 +16,7 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.CycleStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ final class TimedCluster implements AutoCloseable {
     final Cluster cluster;
     final List<TimedPlanner> planners = new ArrayList<>();
     final List<SimulatedHost> plannerHosts = new ArrayList<>();
-    private final SimulatedNetwork net;
+    final SimulatedNetwork net;
     private ReplanTimes times = new ReplanTimes();
 
     TimedCluster(int nodes, int plannerCount, int ordersPerNode, CostModel costs, long seed) {
@@ -90,6 +91,17 @@ final class TimedCluster implements AutoCloseable {
     /** Asks for a cycle, as an operator would. */
     void collect() {
         new SimulatedOperator(cluster, net, new SeededRandom(1)).ask(AdminCommand.COLLECT, "");
+    }
+
+    /** From now on each cycle is asked for soon after the last has ended. */
+    void collectForEver() {
+        askAgain(new SimulatedOperator(cluster, net, new SeededRandom(1)));
+    }
+
+    private void askAgain(SimulatedOperator operator) {
+        CycleStatus cycle = cluster.cycle();
+        if (cycle != null && cycle.phase().equals("IDLE")) operator.ask(AdminCommand.COLLECT, "");
+        world.after(20 * MS, () -> askAgain(operator));
     }
 
     /** Returns what ended meanwhile. */

@@ -19,13 +19,14 @@ import io.driftwood.simulator.world.World;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bench's planner with {@code --plain}, on the real client: the same transaction, over objects of the same shape, size
- * and placement. Each shard has one page of orders, which stands in for its terminals too. Orders are picked uniformly.
+ * and placement. Each shard has one page of orders, which stands in for its terminals too. Orders are picked uniformly, unless it is told otherwise.
  */
 final class TimedPlanner {
     private static final int ORDERS_PER_TRANSACTION = 128;
@@ -54,6 +55,7 @@ final class TimedPlanner {
     private final Ref[] pages;
     private final CompletableFuture<Driftwood> connected;
     private @Nullable Scope kept;
+    private @Nullable SkewedOrders skewed;
     private double meanGapNs;
     private long nextDueNs;
     private boolean isPacing;
@@ -123,6 +125,10 @@ final class TimedPlanner {
                 .thenRun(scope::close);
     }
 
+    void pickFrom(SkewedOrders orders) {
+        skewed = orders;
+    }
+
     /** Replans arrive as a Poisson process at this rate, until the next call. */
     void offer(double perSecond) {
         meanGapNs = perSecond == 0 ? 0 : World.SECOND / perSecond;
@@ -145,11 +151,16 @@ final class TimedPlanner {
 
     /** Begins one, on the loop, and notes how it ends. */
     CompletableFuture<?> replan(long dueNs) {
-        int page = random.nextInt(pages.length);
+        if (skewed == null) return replan(dueNs, random.nextInt(pages.length), () -> random.nextInt(ordersPerPage));
+        int number = skewed.next();
+        return replan(dueNs, number / ordersPerPage, () -> number % ordersPerPage);
+    }
+
+    private CompletableFuture<?> replan(long dueNs, int page, IntSupplier place) {
         Scope scope = connected.join().scope();
         process.spend(costs.replanNs() * PERCENT_SPENT_TO_BEGIN / 100);
         return scope.async()
-                .transactOnce(tx -> tx.followAsync(pages[page], random.nextInt(ordersPerPage), ORDER)
+                .transactOnce(tx -> tx.followAsync(pages[page], place.getAsInt(), ORDER)
                         .thenAccept(old -> {
                             process.spend(costs.replanNs() * (100 - PERCENT_SPENT_TO_BEGIN) / 100);
                             Ref order = Objects.requireNonNull(old).ref();

@@ -10,6 +10,7 @@ public final class SimulatedHost {
     int requestCostFactor = 1;
     final Link.Role role;
     private final String name;
+    private final String zone;
     private final HostTraffic traffic = new HostTraffic();
 
     @Nullable
@@ -29,11 +30,17 @@ public final class SimulatedHost {
     private long outFreeNs;
     private long inFreeNs;
 
-    SimulatedHost(SimulatedNetwork net, String name, Link.Role role) {
+    SimulatedHost(SimulatedNetwork net, String name, Link.Role role, String zone) {
+        this.zone = zone;
         this.net = net;
         this.name = name;
         this.role = role;
         versions = net.versions;
+    }
+
+    /** Empty if the network has no zones. */
+    public String zone() {
+        return zone;
     }
 
     public String address() {

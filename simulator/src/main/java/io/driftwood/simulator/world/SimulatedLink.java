@@ -165,7 +165,7 @@ final class SimulatedLink implements Link {
         SimulatedLink end = farEnd();
         if (end == null) return;
         end.owner.receive(owner.host.role, () -> {
-            end.owner.spend(costs.packetNs());
+            end.owner.spend(costs.wholePacketNs());
             for (byte[] frame : frames) {
                 end.owner.spend(costs.frameNs());
                 end.receive(frame);

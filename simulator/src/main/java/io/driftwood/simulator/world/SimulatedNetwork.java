@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries frames between hosts, by its profile and whatever cuts and stalls are in force. */
 public final class SimulatedNetwork {
+    private static final List<String> ZONES = List.of("a", "b", "c");
     private static final int PACKET_HEADER_BYTES = 40;
 
     final World world;
@@ -33,6 +34,7 @@ public final class SimulatedNetwork {
     private List<Grouping> groupings = List.of(Grouping.MEASURED);
     private Consumer<FrameInFlight> onSend = frame -> {};
     private Consumer<FrameInFlight> onArrival = frame -> {};
+    private @Nullable Consumer<List<FrameInFlight>> onPacket;
 
     private static final class Stall {
         final Predicate<FrameInFlight> catches;
@@ -62,9 +64,13 @@ public final class SimulatedNetwork {
     }
 
     public SimulatedHost addHost(String name, Link.Role role) {
-        SimulatedHost host = new SimulatedHost(this, name, role);
+        SimulatedHost host = new SimulatedHost(this, name, role, zoneOfNextHost());
         hosts.put(host.address(), host);
         return host;
+    }
+
+    private String zoneOfNextHost() {
+        return costs == null || costs.delays().zoneRoundTripNs() == 0 ? "" : ZONES.get(hosts.size() % ZONES.size());
     }
 
     public SimulatedHost host(String address) {
@@ -92,6 +98,11 @@ public final class SimulatedNetwork {
     /** The tap sees each frame as it leaves, in time to stall it. */
     public void tapSends(Consumer<FrameInFlight> tap) {
         onSend = onSend.andThen(tap);
+    }
+
+    /** The tap sees the frames of each packet as it leaves. It takes the place of any earlier one. */
+    public void tapPackets(Consumer<List<FrameInFlight>> tap) {
+        onPacket = tap;
     }
 
     public void tapArrivals(Consumer<FrameInFlight> tap) {
@@ -139,6 +150,10 @@ public final class SimulatedNetwork {
         SimulatedHost from = link.owner.host;
         from.traffic().packets++;
         link.peer.traffic().packets++;
+        if (onPacket != null)
+            onPacket.accept(frames.stream()
+                    .map(bytes -> new FrameInFlight(from, link.peer, bytes))
+                    .toList());
         if (costs != null) {
             // On a narrow link, the first frames are in use while the last are still on their way.
             if (from.hasLimitedLink() || link.peer.hasLimitedLink())
@@ -162,19 +177,27 @@ public final class SimulatedNetwork {
     }
 
     private void transmit(SimulatedLink link, List<byte[]> frames, CostModel costs) {
-        link.owner.spend(costs.packetNs());
-        long leavesNs = link.owner.host.passTunnel(world.nowNs() + link.owner.spentNs(), costs.tunnelNs());
+        link.owner.spend(costs.wholePacketNs());
+        long leavesNs = link.owner.host.passTunnel(
+                world.nowNs() + link.owner.spentNs(), costs.delays().tunnelNs());
         int bytes = PACKET_HEADER_BYTES + frames.getFirst().length;
         leavesNs = link.owner.host.passOut(leavesNs, bytes);
-        link.lastArrivalNs = Math.max(link.lastArrivalNs, leavesNs + latencyNs());
+        link.lastArrivalNs = Math.max(link.lastArrivalNs, leavesNs + latencyNs() + crossingNs(link, costs.delays()));
         Runnable arrival = () -> {
             if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
         };
         world.after(link.lastArrivalNs - world.nowNs(), () -> {
-            long inNs = link.peer.passIn(link.peer.passTunnel(world.nowNs(), costs.tunnelNs()), bytes);
+            long inNs = link.peer.passIn(
+                    link.peer.passTunnel(world.nowNs(), costs.delays().tunnelNs()), bytes);
             if (inNs == world.nowNs()) arrival.run();
             else world.after(inNs - world.nowNs(), arrival);
         });
+    }
+
+    /** What it adds to a packet's way if the link leads to another zone. */
+    private static long crossingNs(SimulatedLink link, CostModel.Delays delays) {
+        boolean crosses = !link.owner.host.zone().equals(link.peer.zone());
+        return crosses ? (delays.zoneRoundTripNs() - delays.roundTripNs()) / 2 : 0;
     }
 
     private static void count(HostTraffic traffic, MessageType type, int bytes) {

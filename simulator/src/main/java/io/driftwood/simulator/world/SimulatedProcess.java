@@ -48,6 +48,7 @@ public final class SimulatedProcess implements Loop, Network {
     private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
 
     private final boolean hasCosts;
+    private final CostModel.Overheads overheads;
     private final Runnable endTurn = this::endTurn;
     private Runnable afterTurn = () -> {};
     private @Nullable Actor actor;
@@ -66,6 +67,7 @@ public final class SimulatedProcess implements Loop, Network {
         this.host = host;
         this.world = host.net.world;
         this.hasCosts = host.net.costs != null;
+        this.overheads = host.net.costs == null ? CostModel.Overheads.NONE : host.net.costs.overheads();
         this.random = random.split();
         this.luck = random.split();
         // No two clocks agree, and half of them are negative.
@@ -183,6 +185,8 @@ public final class SimulatedProcess implements Loop, Network {
             heldUp.add(hasCosts ? () -> {} : () -> inTurn = false);
             return;
         }
+        boolean hasSlept = world.nowNs() > busyUntilNs;
+        spend(overheads.turnNs() + (hasSlept ? overheads.wakeNs() : 0));
         while (!input.isEmpty()) input.remove().run();
         while (!programsInput.isEmpty() && spentNs < FULL_TURN_NS)
             programsInput.remove().run();
@@ -207,6 +211,10 @@ public final class SimulatedProcess implements Loop, Network {
     /** Makes the present turn longer. Only for a process with costs. */
     public void spend(long ns) {
         spentNs += ns;
+    }
+
+    public void payForDiskWrite() {
+        spend(overheads.diskWriteNs());
     }
 
     long spentNs() {
