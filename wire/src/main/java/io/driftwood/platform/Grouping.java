@@ -4,5 +4,8 @@ package io.driftwood.platform;
 public enum Grouping {
     MEASURED,
     NEVER,
-    ALWAYS
+    ALWAYS,
+
+    /** Frames go direct, and packets are saved as in a large, busy cluster on a quick network (N8). */
+    THRIFTY
 }

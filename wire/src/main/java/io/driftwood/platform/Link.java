@@ -14,6 +14,12 @@ import io.driftwood.wire.Writer;
 public interface Link {
     int MAX_FRAME_BYTES = 8 << 20;
 
+    /** A larger frame pays for its own packet, and so is never {@link #defer deferred}. */
+    int MAX_DEFERRED_BYTES = 2 << 10;
+
+    /** The most that a deferred frame waits on its whole way. */
+    long MAX_DEFERRAL_NS = 40_000_000;
+
     /** What the peer proved when it connected. A link that we opened always leads to a node. */
     enum Role implements Coded {
         NODE(0),
@@ -59,6 +65,14 @@ public interface Link {
 
     /** As {@link #send}, but it need not leave until {@link #flush}, or until another frame does. */
     default boolean sendLater(Writer frame) {
+        return send(frame);
+    }
+
+    /**
+     * As {@link #send}, for a small frame between nodes that nobody is waiting for. Where packets are dear it may wait to
+     * share them, and later frames may overtake it (N9).
+     */
+    default boolean defer(Writer frame) {
         return send(frame);
     }
 

@@ -21,4 +21,9 @@ public interface Network {
     default Grouping grouping() {
         return Grouping.MEASURED;
     }
+
+    /** Any loop of the process may ask. */
+    default PacketPrice packetPrice() {
+        return PacketPrice.CHEAP;
+    }
 }

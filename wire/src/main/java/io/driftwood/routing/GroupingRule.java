@@ -17,6 +17,14 @@ final class GroupingRule {
     /** There and back, a relayed frame waits among as many links as this many groups have nodes. */
     private static final int GROUPS_WAITED_FOR = 4;
 
+    /** A relayed frame travels twice, so groups save packets only if at least so many frames share each. */
+    private static final int MIN_FRAMES_PER_PACKET = 2;
+
+    /** After that they are tried again at twice the load, or at the same load in about a minute. */
+    private static final int MARGIN_TO_RETRY = 2;
+
+    private static final double FORGETTING = 0.997;
+
     private static final int LARGE_FRAME_BYTES = 4 << 10;
     private static final int BULK_BYTES = 256 << 10;
 
@@ -24,6 +32,9 @@ final class GroupingRule {
     private boolean isOn;
     private int periodsAgainst;
     private long busyFrames;
+
+    /** The rate at which groups were last found to save nothing. It fades, since the network may have changed. */
+    private double futileFramesPerS;
 
     GroupingRule(Grouping grouping) {
         this.grouping = grouping;
@@ -35,15 +46,21 @@ final class GroupingRule {
     }
 
     /** Takes what was sent in a period, and to how many nodes. */
-    void review(long frames, int nodes, long periodNs, long packetNs, long hopNs) {
+    void review(long frames, int nodes, long periodNs, long packetNs, long hopNs, double framesPerPacket) {
         if (grouping != Grouping.MEASURED) return;
         double groupSize = Math.sqrt(nodes);
         busyFrames = (long) (frames / Math.max(1, groupSize));
         long costNs = isOn ? MARGIN_TO_END * packetNs : packetNs;
         boolean isScarce = frames * costNs > periodNs / BUDGET_SHARE;
         boolean isQuicker = (nodes - GROUPS_WAITED_FOR * groupSize) * costNs > hopNs;
-        periodsAgainst = (isScarce && isQuicker) == isOn ? 0 : periodsAgainst + 1;
+        boolean isFutile = isOn
+                ? framesPerPacket < MIN_FRAMES_PER_PACKET
+                : frames * 1e9 / periodNs < MARGIN_TO_RETRY * futileFramesPerS;
+
+        futileFramesPerS *= FORGETTING;
+        periodsAgainst = (isScarce && isQuicker && !isFutile) == isOn ? 0 : periodsAgainst + 1;
         if (periodsAgainst < (isOn ? PERIODS_TO_END : PERIODS_TO_BEGIN)) return;
+        if (isOn && isFutile) futileFramesPerS = frames * 1e9 / periodNs;
         isOn = !isOn;
         periodsAgainst = 0;
     }

@@ -40,6 +40,11 @@ final class Neighbor implements ForwardingLink {
     boolean isUrgent;
     long inLineSinceNs;
     boolean isWatched;
+    boolean isDeferring;
+    long defersUntilNs;
+
+    /** Since its last turn. */
+    int heldFrames;
 
     // Kept by Relay.
     boolean isSender;
@@ -56,6 +61,10 @@ final class Neighbor implements ForwardingLink {
     private boolean isUsed;
     private long usedNs;
     private boolean isUsedSincePing;
+
+    /** Whether any of that use was other than {@link PingBudget#isRoutine routine}. */
+    private boolean isInDoubt;
+
     private long pingedNs;
     private boolean isAwaited;
     private long awaitedSinceNs;
@@ -74,7 +83,15 @@ final class Neighbor implements ForwardingLink {
 
     @Override
     public boolean send(Writer frame) {
-        use();
+        if (!isInLine) joinLine.accept(this);
+        return hold(frame);
+    }
+
+    /** Queues a frame, and asks for no turn. */
+    boolean hold(Writer frame) {
+        isUsed = true;
+        isInDoubt |= !PingBudget.isRoutine(frame.array()[0]);
+        heldFrames++;
         boolean isQueued = link.sendLater(frame);
         heldBytes += frame.length();
         if (heldBytes >= FULL_BYTES) flushLink();
@@ -91,6 +108,7 @@ final class Neighbor implements ForwardingLink {
     /** Has it pinged, as if something had been sent. */
     void use() {
         isUsed = true;
+        isInDoubt = true;
         if (!isInLine) joinLine.accept(this);
     }
 
@@ -108,14 +126,16 @@ final class Neighbor implements ForwardingLink {
     }
 
     /** Sends all that has gathered. Returns false if there was nothing: it may have left with replication's frames. */
-    boolean takeTurn(Writer out, long nowNs) {
+    boolean takeTurn(Writer out, PingBudget pings, long nowNs) {
         if (owed != null)
             link.sendLater(new PongMessage(owed.link(), owed.sentNs(), nowNs - owedSinceNs).frame(out, Refs.DIRECTORY));
         owed = null;
         if (isUsed) usedNs = nowNs;
         isUsedSincePing |= isUsed;
         isUsed = false;
-        if (number >= 0 && (isUsedSincePing || isAwaited) && isPingDue(nowNs)) ping(out, nowNs);
+        boolean isDue = number >= 0 && (isUsedSincePing || isAwaited) && isPingDue(nowNs);
+        if (isDue && (isInDoubt || isAwaited || isSilent || pings.take(nowNs))) ping(out, nowNs);
+        heldFrames = 0;
         boolean hasFrames = link.queuedBytes() > 0;
         flushLink();
         return hasFrames;
@@ -135,6 +155,7 @@ final class Neighbor implements ForwardingLink {
         link.sendLater(new PingMessage(number, nowNs, false).frame(out, Refs.DIRECTORY));
         pingedNs = nowNs;
         isUsedSincePing = false;
+        isInDoubt = false;
         if (!isAwaited) awaitedSinceNs = nowNs;
         isAwaited = true;
     }

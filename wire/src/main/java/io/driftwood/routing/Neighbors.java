@@ -3,7 +3,9 @@ package io.driftwood.routing;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.PongMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,25 +22,73 @@ final class Neighbors {
     /** How much longer frames between nodes may wait than those of programs. Most are deliveries, for which nobody waits. */
     private static final long BACKGROUND_NS = 20_000_000;
 
+    /** N9: how long a deferred frame waits at each hop, at most. */
+    static final long DEFERRAL_NS = Link.MAX_DEFERRAL_NS / 2;
+
+    /** Links whose deferrals end within so long of each other share a turn of the loop. */
+    private static final long DEFERRAL_SLACK_NS = 1_000_000;
+
     final PacketBudget budget;
+    private final PingBudget pings;
 
     private final Loop loop;
     private final Alarm alarm;
+    private final Alarm deferralAlarm;
     private final IdentityHashMap<Link, Neighbor> byLink = new IdentityHashMap<>();
     private final List<Neighbor> dialed = new ArrayList<>();
     private final ArrayDeque<Neighbor> urgentLine = new ArrayDeque<>();
     private final ArrayDeque<Neighbor> backgroundLine = new ArrayDeque<>();
     private final ArrayDeque<Neighbor> nearLine = new ArrayDeque<>();
+    private final ArrayDeque<Neighbor> deferring = new ArrayDeque<>();
     private final List<Neighbor> watched = new ArrayList<>();
     private final Writer out = new Writer();
     private final Writer copy = new Writer();
     private long flushedNs;
 
+    // Since they were last taken.
+    private long frames;
+    private long packets;
+
     Neighbors(Loop loop) {
         this.loop = loop;
         alarm = new Alarm(loop);
+        deferralAlarm = new Alarm(loop);
         flushedNs = loop.nanoTime();
         budget = new PacketBudget(flushedNs);
+        pings = new PingBudget(flushedNs);
+    }
+
+    /** Takes the verdicts on the process as a whole. */
+    void judge(boolean isNetworkNear, boolean areDear) {
+        budget.isLifted = isNetworkNear;
+
+        pings.enforce(areDear);
+    }
+
+    /** How many frames have shared each turn of a link, since the last call. */
+    double takeFramesPerPacket() {
+        double mean = (double) frames / Math.max(1, packets);
+        frames = 0;
+        packets = 0;
+        return mean;
+    }
+
+    /** N9: it leaves with the link's next packet, and the link joins the line only if it has waited long for one. */
+    void defer(Neighbor to, MessageBody message) {
+        to.hold(message.frame(out, Refs.DIRECTORY));
+        if (to.isDeferring) return;
+        to.isDeferring = true;
+        to.defersUntilNs = loop.nanoTime() + DEFERRAL_NS;
+        deferring.add(to);
+    }
+
+    private void endDeferrals(long nowNs) {
+        while (!deferring.isEmpty() && deferring.element().defersUntilNs - nowNs <= DEFERRAL_SLACK_NS) {
+            Neighbor due = deferring.remove();
+            due.isDeferring = false;
+            if (due.heldFrames > 0 && !due.isInLine) joinLine(due);
+        }
+        if (!deferring.isEmpty()) deferralAlarm.ringWithin(deferring.element().defersUntilNs - nowNs, nowNs);
     }
 
     Neighbor of(Link link) {
@@ -73,11 +123,13 @@ final class Neighbors {
         neighbor.isInLine = true;
         neighbor.isUrgent |= neighbor.role() != Link.Role.NODE;
         neighbor.inLineSinceNs = flushedNs;
-        (neighbor.isNear() ? nearLine : neighbor.isUrgent ? urgentLine : backgroundLine).add(neighbor);
+        (neighbor.isNear() || budget.isLifted ? nearLine : neighbor.isUrgent ? urgentLine : backgroundLine)
+                .add(neighbor);
     }
 
     void flush(long nowNs) {
         flushedNs = nowNs;
+        endDeferrals(nowNs);
         while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), nowNs);
         while (!urgentLine.isEmpty() || !backgroundLine.isEmpty()) {
             if (budget.waitNs(nowNs) > 0) {
@@ -98,7 +150,9 @@ final class Neighbors {
     private boolean giveTurn(Neighbor neighbor, long nowNs) {
         neighbor.isInLine = false;
         neighbor.isUrgent = false;
-        boolean hasSent = neighbor.takeTurn(out, nowNs);
+        frames += neighbor.heldFrames;
+        if (neighbor.heldFrames > 0) packets++;
+        boolean hasSent = neighbor.takeTurn(out, pings, nowNs);
         if (!neighbor.isWatched && neighbor.needsWatching()) {
             neighbor.isWatched = true;
             watched.add(neighbor);

@@ -7,10 +7,12 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.DeferredMessage;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.UnreachableMessage;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -23,6 +25,7 @@ public final class NodeRouter extends Router {
 
     private final FrameHandler handler;
     private final Relay relay;
+    private final Deferrals deferrals;
     private final ReturnLinks returnLinks;
     private final TreeMap<Integer, Sighting> detours = new TreeMap<>();
 
@@ -34,6 +37,8 @@ public final class NodeRouter extends Router {
         this.handler = handler;
         relay = new Relay(routes, envelopes, keys, memory);
         returnLinks = new ReturnLinks(envelopes, relay);
+        deferrals = new Deferrals(loop, routes, neighbors, envelopes);
+        routes.deferBy(deferrals::take);
     }
 
     public void identify(int node) {
@@ -50,8 +55,30 @@ public final class NodeRouter extends Router {
         switch (type) {
             case PING -> neighbors.of(from).pinged(PingMessage.read(body), loop.nanoTime());
             case RELAY -> relay.forward(neighbors.of(from), RelayMessage.read(body));
+            case DEFERRED -> receiveDeferred(from, DeferredMessage.read(body));
             default -> receiveFromNode(type, from, body);
         }
+    }
+
+    /** The answer goes by our own route to the sender, where it can share packets with our other frames. */
+    private void receiveDeferred(Link through, DeferredMessage message) {
+        if (envelopes.self() == 0) return;
+        if (message.to() != envelopes.self()) {
+            deferrals.forward(neighbors.of(through), message);
+            return;
+        }
+        Link sender = routes.to(message.from());
+        Reader inner = message.inner();
+        MessageType type = MessageType.read(inner);
+        if (type.sender() != MessageType.Sender.NODE || takes(type) || type == MessageType.REPLICATION)
+            throw new MalformedException(type + " is not deferred");
+        if (sender != null) handler.handle(type, inner.u16(), sender, inner);
+    }
+
+    @Override
+    void unreachable(UnreachableMessage news) {
+        super.unreachable(news);
+        deferrals.unreachable(news);
     }
 
     @Override

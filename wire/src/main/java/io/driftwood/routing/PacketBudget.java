@@ -22,6 +22,9 @@ final class PacketBudget {
     private long measuredNs;
     private long paidToNs;
 
+    /** On a near network nothing waits, whatever its slower links measure. */
+    boolean isLifted;
+
     /** Of the latest samples, so that one slow neighbor does not slow the links to all the others. */
     private static final class Median {
         final long[] samples = new long[15];
@@ -67,7 +70,7 @@ final class PacketBudget {
     }
 
     private long queueingNs(long nowNs) {
-        return nowNs - measuredNs < STALE_NS ? queueing.get() : 0;
+        return !isLifted && nowNs - measuredNs < STALE_NS ? queueing.get() : 0;
     }
 
     /** How long until a packet may go. Not positive if one may now. */

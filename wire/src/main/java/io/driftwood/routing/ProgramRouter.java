@@ -5,6 +5,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.ConvoyReplyMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -49,7 +50,20 @@ public final class ProgramRouter extends Router {
 
     private void handle(MessageType type, int group, Link from, Reader body) {
         if (from instanceof RoutedLink route) route.bytes += body.remaining();
-        handler.handle(type, group, from, body);
+        if (type == MessageType.CONVOY_REPLY) unload(ConvoyReplyMessage.read(body));
+        else handler.handle(type, group, from, body);
+    }
+
+    /** I5. The first shard's reply is handed on last, so that each request that it leads to finds its answer waiting. */
+    private void unload(ConvoyReplyMessage convoy) {
+        Link first = routes.to(convoy.firstNode());
+        if (first == null) return;
+        for (byte[] reply : convoy.passedReplies()) unload(first, Reader.of(reply));
+        unload(first, Reader.of(convoy.firstReply()));
+    }
+
+    private void unload(Link from, Reader frame) {
+        handler.handle(MessageType.read(frame), frame.u16(), from, frame);
     }
 
     /** Returns the link that the protocols have lost with it, if any. */

@@ -81,7 +81,8 @@ final class Relay {
         if (route == null
                 || !hasRoom(route.direct, onward.from(), onward.inner().remaining())) return false;
         route.direct.isDestination = true;
-        if (onward.from() < 0) route.direct.hurry();
+        byte type = onward.inner().array()[onward.inner().position()];
+        if (onward.from() < 0 || type == MessageType.PASSED_READ.code()) route.direct.hurry();
         return envelopes.send(route.direct, onward) && !route.direct.isSilent();
     }
 

@@ -1,9 +1,12 @@
 package io.driftwood.routing;
 
+import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
 import io.driftwood.wire.message.UnreachableMessage;
@@ -12,7 +15,10 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +57,11 @@ final class RouteTable {
     private @Nullable RelayGroups groups;
     private int relayedRoutes;
     private int lastChecked;
+    private final ThinTraffic traffic = new ThinTraffic();
+    private BiPredicate<RoutedLink, Writer> deferrals = (route, frame) -> false;
+
+    /** A node's other loops read it too. */
+    private volatile PacketPrice price = PacketPrice.CHEAP;
 
     RouteTable(Loop loop, Network network, Neighbors neighbors, Envelopes envelopes, Consumer<Link> rerouted) {
         this.loop = loop;
@@ -59,6 +70,15 @@ final class RouteTable {
         this.envelopes = envelopes;
         this.rerouted = rerouted;
         rule = new GroupingRule(network.grouping());
+    }
+
+    /** Before there is any route. */
+    void deferBy(BiPredicate<RoutedLink, Writer> taker) {
+        deferrals = taker;
+    }
+
+    PacketPrice packetPrice() {
+        return price;
     }
 
     void update(List<NodeEntry> next) {
@@ -79,6 +99,7 @@ final class RouteTable {
         int node = ids.getOrDefault(route.address, 0);
         if (node != route.node() && route.relay() != null) change(route, null);
         route.direct.node = node;
+        route.entry = null;
         if (node != 0) byNode.put(node, route);
     }
 
@@ -86,7 +107,7 @@ final class RouteTable {
         Link link = network.link(address);
         RoutedLink route = byLink.get(link);
         if (route != null) return route;
-        route = new RoutedLink(address, neighbors.ofDialed(link), envelopes, loop.nanoTime());
+        route = new RoutedLink(address, neighbors.ofDialed(link), envelopes, deferrals, loop.nanoTime());
         byLink.put(link, route);
         routes.add(route);
         name(route);
@@ -113,21 +134,67 @@ final class RouteTable {
 
     /** A few times a second: brings each route closer to what the traffic since the last time calls for. */
     void review(long periodNs, long nowNs) {
+        boolean isNear = isNetworkNear();
+        boolean areDear = isTrafficThin(periodNs) && isNear;
+        neighbors.judge(isNear, areDear);
         long frames = 0;
         int used = 0;
         for (RoutedLink route : routes) {
             frames += route.frames;
             if (route.frames > 0) used++;
         }
-        rule.review(frames, used, periodNs, neighbors.budget.packetNs(nowNs), neighbors.budget.hopNs());
+        rule.review(
+                frames,
+                used,
+                periodNs,
+                neighbors.budget.packetNs(nowNs),
+                neighbors.budget.hopNs(),
+                neighbors.takeFramesPerPacket());
+        price = rule.isOn() ? PacketPrice.SCARCE : areDear ? PacketPrice.DEAR : PacketPrice.CHEAP;
         for (int i = 0; i < routes.size(); i++) {
             RoutedLink route = routes.get(i);
             if (route.frames > 0) route.usedNs = nowNs;
             if (route.frames > 0 || route.relay() != null) review(route, nowNs);
             route.frames = 0;
             route.bytes = 0;
+            route.deferredFrames = 0;
+            route.entry = null;
         }
         if (envelopes.isNode()) checkAvoidedLinks(nowNs);
+    }
+
+    private boolean isTrafficThin(long periodNs) {
+        long frames = 0;
+        int used = 0;
+        for (RoutedLink route : routes) {
+            frames += route.frames + route.deferredFrames;
+            if (route.frames + route.deferredFrames > 0) used++;
+        }
+        return traffic.review(frames, used, periodNs) || network.grouping() == Grouping.THRIFTY;
+    }
+
+    /**
+     * N2: whether it has had quick answers from two hosts, of which only one can be its own. A link that seems slow then leads to
+     * another zone, or to a busy loop, or has had too few pings to tell. None of those is helped by sending less.
+     */
+    private boolean isNetworkNear() {
+
+        String nearHost = null;
+        for (NodeEntry node : nodes) {
+            RoutedLink route = byNode.get(node.id());
+            if (route == null || !route.direct.isNear()) continue;
+            if (nearHost != null && !nearHost.equals(node.host())) return true;
+            nearHost = node.host();
+        }
+        return network.grouping() == Grouping.THRIFTY;
+    }
+
+    /** The first hop of a deferred frame. */
+    Neighbor entryOf(RoutedLink route) {
+        Neighbor entry = route.entry;
+        if (entry == null) entry = Objects.requireNonNullElse(entryFor(route.node(), this::isHeard), route.direct);
+        route.entry = entry;
+        return entry;
     }
 
     /** N6. Replication takes no relay, so a link between nodes matters even while all their other frames go round it. */
@@ -143,7 +210,8 @@ final class RouteTable {
     }
 
     private void review(RoutedLink route, long nowNs) {
-        Neighbor wanted = envelopes.self() != 0 && rule.wantsRelay(route) ? entryFor(route.node()) : null;
+        Neighbor wanted =
+                envelopes.self() != 0 && rule.wantsRelay(route) ? entryFor(route.node(), this::isUsable) : null;
         Neighbor relay = route.relay();
         route.wanted = wanted;
         if (wanted != null && wanted != relay) {
@@ -154,14 +222,22 @@ final class RouteTable {
         }
     }
 
-    private @Nullable Neighbor entryFor(int node) {
+    private @Nullable Neighbor entryFor(int node, IntPredicate isUsable) {
         if (groups == null) groups = new RelayGroups(nodes, envelopes.self());
-        int entry = groups.entryFor(node, this::isUsable);
+        int entry = groups.entryFor(node, isUsable);
         RoutedLink route = entry == node ? null : to(entry);
         return route == null ? null : route.direct;
     }
 
-    /** One that is silent or slow is still pinged, so that it is taken back when it recovers. */
+    /** One that is silent is still pinged, so that it is taken back when it recovers. */
+    private boolean isHeard(int node) {
+        RoutedLink route = byNode.get(node);
+        if (route == null || !route.direct.isSilent()) return true;
+        route.direct.use();
+        return false;
+    }
+
+    /** So is one that is slow. */
     private boolean isUsable(int node) {
         RoutedLink route = byNode.get(node);
         if (route == null) return true;
@@ -169,7 +245,7 @@ final class RouteTable {
         // One in use is left only when it is twice as bad as one that would not be taken up.
         long limitNs = usualNs * SLOW_ROUND_TRIPS * (route.direct.routesThrough > 0 ? 2 : 1);
         boolean isSlow = usualNs > 0 && route.direct.roundTripNs() > limitNs;
-        if (!isSlow && !route.direct.isSilent()) return true;
+        if (!isSlow) return isHeard(node);
         route.direct.use();
         return false;
     }

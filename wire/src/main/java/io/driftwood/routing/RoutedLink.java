@@ -2,7 +2,9 @@ package io.driftwood.routing;
 
 import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The link to a node, as the protocols see it. It stays the same object while {@link RouteTable} changes its route. */
@@ -13,6 +15,7 @@ final class RoutedLink implements ForwardingLink {
     // In this period.
     int frames;
     long bytes;
+    int deferredFrames;
 
     /** The relay that its group should be entered at, or null if it should go direct. */
     @Nullable
@@ -29,10 +32,24 @@ final class RoutedLink implements ForwardingLink {
 
     int probes;
 
+    /** N9: the first hop of its deferred frames, or null if that is to be chosen afresh. */
+    @Nullable
+    Neighbor entry;
+
+    long shunsRelayUntilNs;
+
     private final Envelopes envelopes;
+    private final BiPredicate<RoutedLink, Writer> deferrals;
     private @Nullable Neighbor relay;
 
-    RoutedLink(String address, Neighbor direct, Envelopes envelopes, long nowNs) {
+    /** @param deferrals takes a frame that can wait, or returns false */
+    RoutedLink(
+            String address,
+            Neighbor direct,
+            Envelopes envelopes,
+            BiPredicate<RoutedLink, Writer> deferrals,
+            long nowNs) {
+        this.deferrals = deferrals;
         this.address = address;
         this.direct = direct;
         this.envelopes = envelopes;
@@ -41,6 +58,7 @@ final class RoutedLink implements ForwardingLink {
         doubtedNs = nowNs - 1;
         probedNs = nowNs;
         checkedNs = nowNs;
+        shunsRelayUntilNs = nowNs;
     }
 
     int node() {
@@ -61,18 +79,26 @@ final class RoutedLink implements ForwardingLink {
     @Override
     public boolean send(Writer frame) {
         if (relay != null) return send(frame.array(), 0, frame.length());
-        count(frame.length());
+        count(frame.array()[0], frame.length());
         return direct.send(frame);
     }
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
-        count(length);
+        count(frame[offset], length);
         if (relay == null) return direct.send(frame, offset, length);
         return envelopes.sendThrough(relay, node(), envelopes.loop(), frame, offset, length);
     }
 
-    private void count(int length) {
+    @Override
+    public boolean defer(Writer frame) {
+        if (!deferrals.test(this, frame)) return send(frame);
+        deferredFrames++;
+        return true;
+    }
+
+    private void count(byte type, int length) {
+        if (type == MessageType.PASSED_READ.code()) (relay == null ? direct : relay).hurry();
         frames++;
         bytes += length;
     }

@@ -3,6 +3,7 @@ package io.driftwood.routing;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -39,7 +40,7 @@ public abstract class Router implements Network {
     /** Whether frames of this type are the router's own. */
     public static boolean takes(MessageType type) {
         return switch (type) {
-            case PING, PONG, RELAY, RELAYED, UNREACHABLE -> true;
+            case PING, PONG, RELAY, RELAYED, UNREACHABLE, DEFERRED -> true;
             default -> false;
         };
     }
@@ -47,6 +48,11 @@ public abstract class Router implements Network {
     @Override
     public final Link link(String address) {
         return routes.to(address);
+    }
+
+    @Override
+    public final PacketPrice packetPrice() {
+        return routes.packetPrice();
     }
 
     public final void update(ClusterMap map) {
@@ -82,10 +88,14 @@ public abstract class Router implements Network {
     final void receiveFromNode(MessageType type, Link from, Reader body) {
         switch (type) {
             case PONG -> neighbors.ponged(PongMessage.read(body), loop.nanoTime());
-            case UNREACHABLE -> routes.unreachable(UnreachableMessage.read(body), loop.nanoTime());
+            case UNREACHABLE -> unreachable(UnreachableMessage.read(body));
             case RELAYED -> unwrap(from, RelayedMessage.read(body));
             default -> throw new MalformedException("a program does not take " + type);
         }
+    }
+
+    void unreachable(UnreachableMessage news) {
+        routes.unreachable(news, loop.nanoTime());
     }
 
     private void unwrap(Link relay, RelayedMessage message) {

@@ -15,6 +15,7 @@ public enum MessageType implements Coded {
     REPLY(2, Sender.NODE),
     PROVISIONAL_REPLY(35, Sender.NODE),
     PASSED_REPLY(43, Sender.NODE),
+    CONVOY_REPLY(56, Sender.NODE),
     TERM_CHECK(36, Sender.ANYONE),
     TERM_CHECK_REPLY(37, Sender.NODE),
     ROOT_UPDATE(5, Sender.PROGRAM),
@@ -52,6 +53,7 @@ public enum MessageType implements Coded {
     RELAY(29, Sender.ANYONE),
     RELAYED(30, Sender.NODE),
     UNREACHABLE(31, Sender.NODE),
+    DEFERRED(57, Sender.NODE),
 
     // Between shards, and from the coordinator to them. The classes of the last three are with the code that runs them.
     SHARD_MARK(25, Sender.NODE),
@@ -62,6 +64,7 @@ public enum MessageType implements Coded {
     DELIVER_ACK(39, Sender.NODE),
     INQUIRE(40, Sender.NODE),
     PASSED_READ(42, Sender.NODE),
+    CONVOY(55, Sender.NODE),
     SHORTCUT(50, Sender.NODE),
     CYCLE(24, Sender.NODE),
 

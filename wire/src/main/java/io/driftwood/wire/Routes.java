@@ -2,6 +2,7 @@ package io.driftwood.wire;
 
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,6 +37,15 @@ public final class Routes {
 
     public Routes(Network network) {
         this.network = network;
+    }
+
+    public PacketPrice packetPrice() {
+        return network.packetPrice();
+    }
+
+    /** N8. */
+    public boolean arePacketsDear() {
+        return packetPrice() == PacketPrice.DEAR;
     }
 
     public ClusterMap map() {

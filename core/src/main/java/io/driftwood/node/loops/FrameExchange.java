@@ -3,10 +3,12 @@ package io.driftwood.node.loops;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.routing.FrameHandler;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -35,6 +37,9 @@ public final class FrameExchange {
 
     /** Nobody says when a party behind a relay has gone. So past this all are forgotten, and each one's next frame brings it back. */
     private static final int MAX_SENDERS = 1 << 16;
+
+    /** The label of an outgoing frame that can wait. Any other has none. */
+    private static final String DEFERRED = "deferred";
 
     public final MainEnd main;
     public final OtherEnd other;
@@ -73,6 +78,7 @@ public final class FrameExchange {
         private final List<SharedLink> backlogged = new ArrayList<>();
 
         private final FrameQueue.Taker<SharedLink> send = this::send;
+        private final Writer deferred = new Writer();
 
         private MainEnd(Loop loop) {
             this.loop = loop;
@@ -138,9 +144,10 @@ public final class FrameExchange {
             while (outgoing.hasArrivals()) outgoing.take(send);
         }
 
-        private void send(SharedLink link, String unused, Reader frame) {
+        private void send(SharedLink link, String label, Reader frame) {
             Link real = link.real();
-            real.send(frame.array(), frame.position(), frame.remaining());
+            if (label.isEmpty()) real.send(frame.array(), frame.position(), frame.remaining());
+            else real.defer(deferred.truncate(0).raw(frame.array(), frame.position(), frame.remaining()));
             if (link.isBacklogged) return;
             if (!link.isConnected && real.isConnected()) link.isConnected = true;
             link.isBacklogged = true;
@@ -166,7 +173,17 @@ public final class FrameExchange {
         public Network share(Network network) {
             Map<String, SharedLink> links = new HashMap<>();
             Function<String, SharedLink> dial = address -> new SharedLink(network, address);
-            return address -> links.computeIfAbsent(address, dial);
+            return new Network() {
+                @Override
+                public Link link(String address) {
+                    return links.computeIfAbsent(address, dial);
+                }
+
+                @Override
+                public PacketPrice packetPrice() {
+                    return network.packetPrice();
+                }
+            };
         }
 
         private void takeFromNodes() {
@@ -267,8 +284,17 @@ public final class FrameExchange {
 
         @Override
         public boolean send(byte[] frame, int offset, int length) {
+            return queue("", frame, offset, length);
+        }
+
+        @Override
+        public boolean defer(Writer frame) {
+            return queue(DEFERRED, frame.array(), 0, frame.length());
+        }
+
+        private boolean queue(String label, byte[] frame, int offset, int length) {
             if (length == 0 || length > MAX_FRAME_BYTES || !hasRoom(outgoing, role, heldBytes, length)) return false;
-            outgoing.add(this, "", length).raw(frame, offset, length);
+            outgoing.add(this, label, length).raw(frame, offset, length);
             return true;
         }
 

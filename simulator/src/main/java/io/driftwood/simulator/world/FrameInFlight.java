@@ -5,6 +5,10 @@ import io.driftwood.routing.Router;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.ConvoyMessage;
+import io.driftwood.wire.message.ConvoyReplyMessage;
+import io.driftwood.wire.message.DeferredMessage;
+import io.driftwood.wire.message.PassedReplyMessage;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
@@ -29,12 +33,16 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
 
     private int start() {
         MessageType outer = MessageType.of(bytes[0]);
-        if (outer != MessageType.RELAY && outer != MessageType.RELAYED) return 0;
-        Reader in = new Reader().wrap(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
-        return (outer == MessageType.RELAY
-                        ? RelayMessage.read(in).inner()
-                        : RelayedMessage.read(in).inner())
-                .position();
+        return switch (outer) {
+            case RELAY -> RelayMessage.read(bodyOf(bytes)).inner().position();
+            case RELAYED -> RelayedMessage.read(bodyOf(bytes)).inner().position();
+            case DEFERRED -> DeferredMessage.read(bodyOf(bytes)).inner().position();
+            default -> 0;
+        };
+    }
+
+    private static Reader bodyOf(byte[] frame) {
+        return new Reader().wrap(frame, HEADER_BYTES, frame.length - HEADER_BYTES);
     }
 
     public MessageType type() {
@@ -53,11 +61,26 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
 
     /** How many of a program's requests it answers, if this is its first hop. */
     int requestsAnswered() {
-        boolean isReply = type() == MessageType.REPLY || type() == MessageType.PROVISIONAL_REPLY;
-        if (!isReply || MessageType.of(bytes[0]) == MessageType.RELAYED) return 0;
-        Reader in = body();
+        if (MessageType.of(bytes[0]) == MessageType.RELAYED) return 0;
+        return switch (type()) {
+            case CONVOY -> answeredLast(ConvoyMessage.read(body()).gathered());
+            case CONVOY_REPLY -> answeredLast(ConvoyReplyMessage.read(body()));
+            default -> type().isReply() ? countOutcomes(type(), body()) : 0;
+        };
+    }
+
+    /** A convoy's other replies were paid for where they were made. */
+    private static int answeredLast(ConvoyReplyMessage gathered) {
+        byte[] reply = gathered.passedReplies().isEmpty()
+                ? gathered.firstReply()
+                : gathered.passedReplies().getLast();
+        return countOutcomes(MessageType.of(reply[0]), bodyOf(reply));
+    }
+
+    private static int countOutcomes(MessageType type, Reader in) {
         in.skip(ReplyHeader.BYTES);
-        if (type() == MessageType.REPLY) new ReplyMessage().read(in);
+        if (type == MessageType.REPLY) new ReplyMessage().read(in);
+        else if (type == MessageType.PASSED_REPLY) PassedReplyMessage.read(in);
         else new ProvisionalReplyMessage().read(in);
         int count = 0;
         for (; in.hasMore(); RequestList.checkOutcomes(in, 1)) count++;

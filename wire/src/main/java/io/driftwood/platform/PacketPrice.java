@@ -1,0 +1,13 @@
+package io.driftwood.platform;
+
+/** What a process has lately found of its links as a whole. It decides only how frames are sent, so no rule of safety rests on it. */
+public enum PacketPrice {
+    /** Its frames share packets as they are, or are too few to matter. */
+    CHEAP,
+
+    /** N8: the network is quick, but nearly every frame would be a packet, and those would take most of the loop's time. */
+    DEAR,
+
+    /** N3: the network bears so few that frames go through relay groups. */
+    SCARCE
+}

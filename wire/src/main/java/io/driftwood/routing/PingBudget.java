@@ -1,0 +1,44 @@
+package io.driftwood.routing;
+
+import io.driftwood.wire.MessageType;
+
+/**
+ * N8: how many pings a process may send to links that nothing has cast doubt on, while its packets are dear. A ping rides with other
+ * frames, but its answer is often a packet, and among hundreds of links one would be due with nearly every frame.
+ */
+final class PingBudget {
+    private static final long GAP_NS = 10_000_000;
+
+    private boolean isInForce;
+    private long spentNs;
+
+    PingBudget(long nowNs) {
+        spentNs = nowNs;
+    }
+
+    /**
+     * Whether a frame that begins with this byte is of the kinds that a healthy cluster is full of. A protocol that misses an answer
+     * soon sends one of another kind, such as the READ that searches for a leader. So a cut link is still pinged without delay.
+     */
+    static boolean isRoutine(byte type) {
+        return type == MessageType.PROVISIONAL_READ.code()
+                || type == MessageType.IMMUTABLE_READ.code()
+                || type == MessageType.WRITE.code()
+                || type == MessageType.TERM_CHECK.code()
+                || type == MessageType.ROOT_UPDATE.code()
+                || type == MessageType.MARK.code()
+                || type == MessageType.PASSED_READ.code()
+                || type == MessageType.CONVOY.code()
+                || type == MessageType.DEFERRED.code();
+    }
+
+    void enforce(boolean inForce) {
+        isInForce = inForce;
+    }
+
+    boolean take(long nowNs) {
+        if (isInForce && nowNs - spentNs < GAP_NS) return false;
+        spentNs = nowNs;
+        return true;
+    }
+}
