@@ -152,6 +152,7 @@ final class NodeLoop implements LoopView {
                     DELIVER_ACK,
                     INQUIRE,
                     PASSED_READ,
+                    CONVOY,
                     STEP,
                     PROBE,
                     PROBE_ACK -> nodeToShard(type, group, from, body);

@@ -6,7 +6,11 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.PassedReadMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -43,6 +47,33 @@ final class PassedOn {
             requests.raw(path, from, to - from);
         }
         requests.endLength(length);
+    }
+
+    /** Adds what an earlier shard of a convoy has left for a later one. */
+    void add(ConvoyMessage.Stop stop) {
+        bytes += stop.requests().length;
+        byShard.computeIfAbsent(stop.shard(), _ -> new Writer()).raw(stop.requests(), 0, stop.requests().length);
+    }
+
+    int shards() {
+        return byShard.size();
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    long budget() {
+        return budget;
+    }
+
+    /** The longest come first. They are the likeliest to lead on, and perhaps to a shard that is to be visited anyway. */
+    List<ConvoyMessage.Stop> takeStops() {
+        List<ConvoyMessage.Stop> stops = new ArrayList<>(byShard.size());
+        byShard.forEach((shard, requests) -> stops.add(new ConvoyMessage.Stop(shard, requests.toArray())));
+        stops.sort(Comparator.comparingInt(stop -> -stop.requests().length));
+        byShard.clear();
+        return stops;
     }
 
     void send(long session, Routes routes) {

@@ -23,6 +23,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceAckMessage;
 import io.driftwood.wire.message.MarkAckMessage;
@@ -188,6 +189,11 @@ final class RequestHandler {
     }
 
     private void reply(ClientConnection client, boolean toWrite, Link to, Writer frame) {
+        stamp(client, toWrite, frame);
+        to.send(frame);
+    }
+
+    private void stamp(ClientConnection client, boolean toWrite, Writer frame) {
         LogPosition committed = group.committed();
         header.set(group.term(), new Milestone(committed.past(), committed.index()));
         ClientSession session = state.sessions.get(client.id);
@@ -197,7 +203,6 @@ final class RequestHandler {
         else header.granting(writeCredit.grant(client.writeShare), writeCredit.bottleneck());
         header.knowing(state.roots.delegated.recalls());
         header.stamp(frame);
-        to.send(frame);
     }
 
     private MessageType servedAs(MessageType type, boolean isEmpty) {
@@ -218,19 +223,43 @@ final class RequestHandler {
     void passed(PassedReadMessage head, Reader requests) {
         Interpreter.checkFraming(peekAt(requests));
         ClientConnection client = clients.get(head.session());
-        // Q3: the program has had no contact with this shard, and this is no reason to break the boundary.
-        if (client == null || state.collector.boundary().lacksProgram(SessionId.program(head.session()))) return;
-        // It waits as a frame of the program's would, with its budget in place of a number.
-        out.truncate(0).i64(head.budget()).i64(0).raw(requests.array(), requests.position(), requests.remaining());
-        queueRead(
-                head.session(), client, client.link, peek.wrap(out.array(), 0, out.length()), MessageType.PASSED_READ);
+        if (client != null) queuePassed(client, client.link, head.budget(), requests);
     }
 
-    private void queueRead(long id, ClientConnection client, Link from, Reader body, MessageType type) {
+    /** I5. */
+    void convoyCame(ConvoyMessage message) {
+        for (ConvoyMessage.Stop stop : message.stops()) Interpreter.checkFraming(Reader.of(stop.requests()));
+        ClientConnection client = clients.get(message.session());
+        if (client == null) {
+            Convoy.turnBack(message, routes, out);
+            return;
+        }
+        Convoy convoy = new Convoy(message, client.link);
+        // M1: what it carries is in no account, so it may wait only for the end of this turn.
+        boolean isQueued = !message.stops().isEmpty()
+                && !reads.isBehind()
+                && queuePassed(
+                        client,
+                        convoy,
+                        message.budget(),
+                        Reader.of(message.stops().getFirst().requests()));
+        if (!isQueued) convoy.end(out);
+    }
+
+    private boolean queuePassed(ClientConnection client, Link replyTo, long budget, Reader requests) {
+        // Q3: the program has had no contact with this shard, and this is no reason to break the boundary.
+        if (state.collector.boundary().lacksProgram(SessionId.program(client.id))) return false;
+        // It waits as a frame of the program's would, with its budget in place of a number.
+        out.truncate(0).i64(budget).i64(0).raw(requests.array(), requests.position(), requests.remaining());
+        return queueRead(client.id, client, replyTo, peek.wrap(out.array(), 0, out.length()), MessageType.PASSED_READ);
+    }
+
+    private boolean queueRead(long id, ClientConnection client, Link from, Reader body, MessageType type) {
         if (client.readsWaiting >= MessageType.MAX_WRITES_IN_FLIGHT
-                || !reads.add(id, from, body, type, priority(client.readsWaiting, body))) return;
+                || !reads.add(id, from, body, type, priority(client.readsWaiting, body))) return false;
         client.readsWaiting++;
         readCredit.countInside(1, loop.nanoTime());
+        return true;
     }
 
     private static Priority priority(int framesWaiting, Reader body) {
@@ -282,10 +311,23 @@ final class RequestHandler {
                 body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
         requests += count;
         readCredit.answered(client.readShare, Demand.cost(bytes + out.length(), count), sinceNs);
-        reply(client, false, from, out);
+        replyAndPassOn(client, from, type == MessageType.PROVISIONAL_READ && count == 1);
         readCredit.worked(loop.nanoTime() - sinceNs);
         out.reset(MAX_IDLE_BYTES);
-        interpreter.passedOn().send(id, routes);
+    }
+
+    /** @param isLoneFirstTry whether the frame has no other request to be held up by a convoy, and has not been lost before */
+    private void replyAndPassOn(ClientConnection client, Link to, boolean isLoneFirstTry) {
+        PassedOn rest = interpreter.passedOn();
+
+        stamp(client, false, out);
+        if (isLoneFirstTry && routes.arePacketsDear() && Convoy.canTake(out, rest)) {
+            Convoy.begin(client.id, shard, group.leaderNode(), out, to).goOn(rest, routes, out);
+            return;
+        }
+        to.send(out);
+        if (to instanceof Convoy convoy) convoy.goOn(rest, routes, out);
+        else rest.send(client.id, routes);
     }
 
     private void readAfterApply(long id, Link from, Reader body, MessageType type) {

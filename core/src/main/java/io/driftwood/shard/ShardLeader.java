@@ -19,6 +19,7 @@ import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.PassedReadMessage;
@@ -154,6 +155,7 @@ final class ShardLeader {
             case PROBE -> founding.probed(from, ProbeMessage.read(peek));
             case PROBE_ACK -> founding.answered(ProbeAckMessage.read(peek));
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
+            case CONVOY -> handler.convoyCame(ConvoyMessage.read(peek));
             case DELIVER -> arrivals.receive(from, body);
             case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
             case INQUIRE -> {
@@ -190,7 +192,7 @@ final class ShardLeader {
         int source = marks.source();
         var ack = new ShardMarkAckMessage(state.heap.shard(), marks.cycle(), marks.token());
         collector.receiveMarks(
-                marks.cycle(), marks.refs(), marks.count(), marks.hops(), () -> from.send(ack.frame(out, source)));
+                marks.cycle(), marks.refs(), marks.count(), marks.hops(), () -> from.defer(ack.frame(out, source)));
     }
 
     private void acknowledge(Link to, MoveMessage move) {

@@ -4,6 +4,7 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.PacketPrice;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.RoundTrip;
 import io.driftwood.wire.Routes;
@@ -125,6 +126,19 @@ public final class LeaderLocator {
 
     private boolean hasManyShards() {
         return all.count() > FEW_SHARDS;
+    }
+
+    /**
+     * I4: whether the program has so many thin links that shards had better pass its reads on. Not while any shard has lately
+     * stopped, since other nodes may not yet know who has taken over.
+     */
+    public boolean isShortOfPackets() {
+        LeaderLocator stopped = all.latestStopped;
+        return routes.packetPrice() != PacketPrice.CHEAP && (stopped == null || !stopped.hasLatelyStopped());
+    }
+
+    public boolean arePacketsDear() {
+        return routes.arePacketsDear();
     }
 
     public boolean isFar() {

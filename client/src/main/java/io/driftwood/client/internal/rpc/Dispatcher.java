@@ -98,10 +98,14 @@ public final class Dispatcher implements OutcomeHandler {
         passed.received(shard, reply, in);
     }
 
-    /** I4: whether the shard is far away. A busy program is short of packets and processor time, and this would cost both. */
+    /**
+     * I4: whether that would save the program packets, or else time on the way to a far shard. Among few shards a busy program's
+     * requests share packets as they are, and passing them on would cost more of those, and processor time.
+     */
     public boolean isWorthPassingOn(long ref) {
         ShardSession session = sessions.find(Refs.shard(ref));
-        return session != null && session.locator.isFar() && !sessions.isBusy();
+        if (session == null) return false;
+        return session.locator.isShortOfPackets() || (session.locator.isFar() && !sessions.isBusy());
     }
 
     private boolean admit(Request request, long deadlineNs) {
