@@ -26,6 +26,9 @@ final class DeliveryReceiver {
     /** After a call has met a blank, nothing waits for so long. Its object may be in a frame that has yet to be sent. */
     private static final long HURRY_NS = 10_000_000;
 
+    /** For so long after that, it also asks its senders not to defer. Its callers evidently read new objects at once, and by handle. */
+    private static final long AWAITED_NS = 5_000_000_000L;
+
     private final int shard;
     private final Mutator mutator;
     private final ProposalBatcher log;
@@ -42,6 +45,7 @@ final class DeliveryReceiver {
     private final ArrayDeque<Link> senders = new ArrayDeque<>();
     private long waitsUntilNs;
     private long hurriesUntilNs;
+    private long awaitedUntilNs;
     private long blanksMet;
 
     DeliveryReceiver(int shard, Mutator mutator, ProposalBatcher log, Loop loop) {
@@ -51,6 +55,7 @@ final class DeliveryReceiver {
         this.loop = loop;
         this.alarm = new Alarm(loop);
         this.hurriesUntilNs = loop.nanoTime();
+        this.awaitedUntilNs = hurriesUntilNs;
     }
 
     /** Takes the body of a DELIVER frame. */
@@ -74,6 +79,7 @@ final class DeliveryReceiver {
         if (mutator.blanksMet() != blanksMet) {
             blanksMet = mutator.blanksMet();
             hurriesUntilNs = loop.nanoTime() + HURRY_NS;
+            awaitedUntilNs = loop.nanoTime() + AWAITED_NS;
         }
         if (senders.isEmpty()) return;
         long nowNs = loop.nanoTime();
@@ -90,9 +96,10 @@ final class DeliveryReceiver {
     /** Locks and outboxes wait for this, so it goes ahead of programs' requests. If it is dropped even so, it is sent again. */
     private void log(Link from, Reader body) {
         DeliverMessage head = DeliverMessage.read(peek.wrap(body.array(), body.position(), body.remaining()));
-        var ack = new DeliverAckMessage(shard, head.term(), head.position(), peek.remaining());
+        boolean isAwaited = loop.nanoTime() - awaitedUntilNs < 0;
+        var ack = new DeliverAckMessage(shard, head.term(), head.position(), peek.remaining(), isAwaited);
         int source = head.source();
         if (log.admitsWaiter(Priority.SYSTEM) && log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
-            log.afterApply(() -> from.send(ack.frame(out, source)));
+            log.afterApply(() -> from.defer(ack.frame(out, source)));
     }
 }

@@ -20,11 +20,21 @@ import org.agrona.collections.Int2ObjectHashMap;
  * X2: a leader sends its {@link Outbox} on, with go-back-N for each destination. New objects wait for the last frame's
  * acknowledgement, and so batch: a reader can take them from the outbox meanwhile (X4). A decision leaves at once,
  * since others are waiting for its locks.
+ *
+ * <p>N9. Where packets are dear, immutable objects are deferred, and do not wait for acknowledgements as well. Anything else
+ * overtakes them, and so takes along all that is unacknowledged. So does a repeat.
  */
 final class DeliverySender implements Outbox.Listener {
     private static final int FRAME_BYTES = 64 << 10;
+    private static final int MAX_DEFERRED_BYTES = Link.MAX_DEFERRED_BYTES - 64;
     /** An acknowledgement is not worth an entry of its own, so it waits this long for one to ride in. */
     private static final long RIDE_NS = 20_000_000;
+
+    /**
+     * Where packets are dear, objects stay in the outbox for so long after their acknowledgement. By then the rest of their transaction's objects
+     * have arrived too, so a reader who is sent on to one of them does not find a blank behind it.
+     */
+    private static final long RETAIN_NS = Link.MAX_DEFERRAL_NS + 5_000_000;
 
     private final int shard;
     private final ProposalBatcher log;
@@ -48,6 +58,18 @@ final class DeliverySender implements Outbox.Listener {
         long acknowledged;
         long sent;
         long lastDecisionEnd;
+
+        /** The end of the latest frame that was deferred. */
+        long deferredEnd;
+
+        /** The acknowledged position that may be logged at {@link #retainedUntilNs}. */
+        long retained;
+
+        long retainedUntilNs;
+
+        /** As the destination's latest acknowledgement said. */
+        boolean isAwaited;
+
         boolean isActive;
         final Recipient recipient = new Recipient();
         /** When the oldest frame in flight left, or the one before it was acknowledged. */
@@ -92,7 +114,12 @@ final class DeliverySender implements Outbox.Listener {
         if (isDecision) stream.lastDecisionEnd = queue.end();
         if (!stream.isActive) active.add(stream);
         stream.isActive = true;
-        hasNews |= isDecision || stream.sent == stream.acknowledged;
+        hasNews |= isDecision || stream.sent == stream.acknowledged || stream.sent == stream.deferredEnd;
+    }
+
+    @Override
+    public boolean isDeferring() {
+        return routes.arePacketsDear();
     }
 
     void acknowledged(DeliverAckMessage ack) {
@@ -105,6 +132,7 @@ final class DeliverySender implements Outbox.Listener {
         stream.sent = Math.max(stream.sent, end);
         stream.waitingSinceNs = loop.nanoTime();
         stream.resends = 0;
+        stream.isAwaited = ack.isAwaited();
         stream.recipient.answered();
         hasNews = true;
     }
@@ -148,9 +176,21 @@ final class DeliverySender implements Outbox.Listener {
         }
     }
 
+    /** Whether nobody is waiting for anything that is yet to be sent, and none of it has been deferred before. */
+    private boolean canDefer(Stream stream) {
+        if (!isDeferring() || stream.isAwaited) return false;
+        if (stream.resends > 0 || stream.sent < stream.deferredEnd) return false;
+        if (stream.queue.end() - stream.sent > MAX_DEFERRED_BYTES) return false;
+        return stream.queue.hasOnlyImmutableFrom(stream.sent, in);
+    }
+
     private void send(Stream stream, long nowNs) {
+        if (stream.sent == stream.queue.end()) return;
+        boolean defers = canDefer(stream);
+        // X3: the acknowledgement of a frame that has overtaken another would be ignored.
+        if (!defers && stream.sent == stream.deferredEnd) stream.sent = stream.acknowledged;
         boolean isIdle = stream.sent == stream.acknowledged;
-        if (stream.sent == stream.queue.end() || !isIdle && stream.sent >= stream.lastDecisionEnd) return;
+        if (!defers && !isIdle && stream.sent >= stream.lastDecisionEnd) return;
         // Until the oldest frame is acknowledged, there is no knowing that a resend has found anybody.
         if (!isIdle && stream.resends > 0) return;
         int destination = stream.queue.destination;
@@ -159,21 +199,35 @@ final class DeliverySender implements Outbox.Listener {
         else while (in.position() - from < FRAME_BYTES) DeliveryKind.skip(in);
         new DeliverMessage(shard, log.term(), stream.sent).frame(out, destination);
         Link link = routes.toLeader(destination);
-        if (link != null) link.send(out.raw(in.array(), from, in.position() - from));
+        out.raw(in.array(), from, in.position() - from);
+        if (link != null && defers) link.defer(out);
+        else if (link != null) link.send(out);
         stream.sent += in.position() - from;
+        if (defers) stream.deferredEnd = stream.sent;
         if (!isIdle) return;
         stream.waitingSinceNs = nowNs;
         stream.recipient.sent(routes, destination);
     }
 
+    /** How far the outbox may be emptied now. */
+    private long droppable(Stream stream, long nowNs) {
+        if (!isDeferring() && stream.deferredEnd <= stream.logged) return stream.acknowledged;
+        if (stream.retained <= stream.logged) {
+            stream.retained = stream.acknowledged;
+            stream.retainedUntilNs = nowNs + RETAIN_NS;
+        }
+        return nowNs - stream.retainedUntilNs >= 0 ? stream.retained : stream.logged;
+    }
+
     private void logAcknowledged(Stream stream, long nowNs) {
-        if (stream.logged == stream.acknowledged) stream.loggedAtNs = nowNs;
-        if (stream.logged == stream.acknowledged || log.isEmpty() && nowNs - stream.loggedAtNs < RIDE_NS) return;
+        long position = droppable(stream, nowNs);
+        if (stream.logged == position) stream.loggedAtNs = nowNs;
+        if (stream.logged == position || log.isEmpty() && nowNs - stream.loggedAtNs < RIDE_NS) return;
         Writer record = log.beginRecord(RecordKind.DELIVERED, 10, Priority.SYSTEM);
         if (record == null) return;
-        record.u16(stream.queue.destination).i64(stream.acknowledged);
+        record.u16(stream.queue.destination).i64(position);
         log.endRecord();
-        stream.logged = stream.acknowledged;
+        stream.logged = position;
         stream.loggedAtNs = nowNs;
     }
 }

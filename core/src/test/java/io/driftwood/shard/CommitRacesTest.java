@@ -43,7 +43,7 @@ class CommitRacesTest {
     /** A DELIVER frame that the shard has sent. */
     private record Sent(int destination, DeliverMessage head, byte[] deliveries) {
         DeliverAckMessage ack() {
-            return new DeliverAckMessage(destination, head.term(), head.position(), deliveries.length);
+            return new DeliverAckMessage(destination, head.term(), head.position(), deliveries.length, false);
         }
 
         DeliveryKind firstKind() {

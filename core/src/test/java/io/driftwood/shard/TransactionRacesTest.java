@@ -95,7 +95,7 @@ class TransactionRacesTest {
                 int destination = frame.u16();
                 DeliverMessage head = DeliverMessage.read(frame);
                 Writer ack = new Writer();
-                new DeliverAckMessage(destination, head.term(), head.position(), frame.remaining()).write(ack);
+                new DeliverAckMessage(destination, head.term(), head.position(), frame.remaining(), false).write(ack);
                 rig.fromOtherShard(MessageType.DELIVER_ACK, ack);
             }
         }

@@ -34,6 +34,7 @@ public final class Outbox {
     private static final int KEPT_BYTES = 512 << 10;
 
     private static final int INDEX_BITS = 11;
+    private static final int MAX_SEARCHED_BYTES = 8 << 10;
 
     private final ShardCollector collector;
     private final LongConsumer endTransit;
@@ -52,6 +53,9 @@ public final class Outbox {
 
     public interface Listener {
         void added(Queue queue, boolean isDecision);
+
+        /** N9: whether objects may be tens of milliseconds on their way. */
+        boolean isDeferring();
     }
 
     /** The deliveries for one shard, back to back. A position counts all the bytes that it has ever had. */
@@ -78,6 +82,16 @@ public final class Outbox {
         public Reader from(long position, Reader into) {
             check(position >= start && position <= end(), "a position is in its queue");
             return into.wrap(deliveries.array(), (int) (position - start), (int) (end() - position));
+        }
+
+        /** Whether all the deliveries that follow the position are of immutable objects. It uses the reader to look. */
+        public boolean hasOnlyImmutableFrom(long position, Reader in) {
+            for (from(position, in); in.hasMore(); ) {
+                int imageAt = in.position() + OBJECT_HEAD_BYTES;
+                if (DeliveryKind.skip(in) != DeliveryKind.OBJECT) return false;
+                if (!ObjectLayout.isImmutable(Bytes.i64(in.array(), imageAt))) return false;
+            }
+            return true;
         }
     }
 
@@ -237,12 +251,29 @@ public final class Outbox {
      * in what they find, so no logged request may depend on it.
      */
     public boolean find(long ref, Reader image) {
-        if (bytes == 0 || index[hash(ref)] != ref) return false;
+        if (bytes == 0) return false;
+        if (index[hash(ref)] != ref) return listener != null && listener.isDeferring() && search(ref, image);
         Queue queue = byDestination.get(Refs.shard(ref));
         long position = index[hash(ref) + 1];
         if (queue == null || position < queue.start) return false;
         queue.from(position, image).skip(OBJECT_HEAD_BYTES);
         return true;
+    }
+
+    /**
+     * Looks through a short queue for an object that a collision has hidden. That is worth the time
+     * where deliveries are deferred, since a reader would wait long for one.
+     */
+    private boolean search(long ref, Reader image) {
+        Queue queue = byDestination.get(Refs.shard(ref));
+        if (queue == null || queue.deliveries.length() > MAX_SEARCHED_BYTES) return false;
+        for (queue.from(queue.start, in); in.hasMore(); ) {
+            int at = in.position();
+            if (DeliveryKind.skip(in) != DeliveryKind.OBJECT || Bytes.i64(in.array(), at + 1) != ref) continue;
+            queue.from(queue.start + at, image).skip(OBJECT_HEAD_BYTES);
+            return true;
+        }
+        return false;
     }
 
     private static int hash(long ref) {
