@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's role, for one term. Unlike Raft's leader it does not treat all followers alike. Just enough for a majority
  * are <em>eager</em>, and get each entry and ReadIndex request at once. The rest get entries in batches, unless the eager
- * ones are late; then whoever answers first becomes eager. That saves packets where they are dear. On a quick network every
- * voter is treated as eager, since the quicker of two answers has a much shorter tail than one.
+ * ones are late; then whoever answers first becomes eager. That saves packets where they are dear. On a quick network, unless
+ * the node is saving packets (N8), every voter is treated as eager, since the quicker of two answers has a much shorter tail than one.
  */
 final class Leader implements Role {
     private static final int MAX_SLOW_ENTRIES = 32;
@@ -338,15 +338,15 @@ final class Leader implements Role {
 
         long hedgeNs = hedgeNs();
         late = log.commitIndex() < log.lastIndex() && context.clock().reached(waitingSinceNs + hedgeNs);
+        boolean feedsAll =
+                late || (readIndex.isNear() && !context.savesPackets().getAsBoolean());
         for (int i = 0; i < followers.size(); i++) {
             Progress progress = followers.get(i);
             // R4. A deposed leader can name a learner, but not commit that. Were it to fill the learner's empty disk
             // with its own old log, a full-restart recovery would not see that the disk had been lost.
             if (log.commitIndex() >= log.configurationIndex()) progress.admit();
             if (progress.isAdmitted())
-                more |= progress.advance(progress.eager
-                        || ((late || readIndex.isNear()) && progress.isVoter())
-                        || progress == transferee);
+                more |= progress.advance(progress.eager || (feedsAll && progress.isVoter()) || progress == transferee);
         }
         readIndex.sendRequests(followers, hedgeNs);
         return more;

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  * @param process the node, and the incarnation that a placement names when it makes this process a founder
  * @param catchUp the rate of what is sent to members that are far behind
  * @param marksFoundings see {@link Replication#markFoundings}
+ * @param savesPackets see {@link Replication#savePackets}
  * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
 record RaftContext(
@@ -35,6 +36,7 @@ record RaftContext(
         CheckpointPace checkpoints,
         Packer packer,
         BooleanSupplier marksFoundings,
+        BooleanSupplier savesPackets,
         IntPredicate awaitsWitness) {
     int node() {
         return process.node();

@@ -63,6 +63,7 @@ public final class Replication {
     private long reviewedNs;
     private boolean avoidsLeading;
     private boolean marksFoundings;
+    private boolean savesPackets;
     private IntPredicate awaitsWitness = _ -> false;
 
     /**
@@ -92,6 +93,7 @@ public final class Replication {
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Packer(),
                 () -> marksFoundings,
+                () -> savesPackets,
                 group -> awaitsWitness.test(group));
         newMachine = machines;
         storage.noteStart(self.incarnation());
@@ -201,6 +203,11 @@ public final class Replication {
     /** Whether a new group that is first led here begins its lineage at once, in case another past has founded it too. */
     public void markFoundings(boolean marks) {
         marksFoundings = marks;
+    }
+
+    /** N8: whether leaders feed the members that a majority does not need lazily, even on a quick network. */
+    public void savePackets(boolean saves) {
+        savesPackets = saves;
     }
 
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
