@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class GcCycle {
     private static final long MIN_POLL_GAP_NS = 2_000_000;
 
+    /** A wave costs each branch of the tree two packets for every node below it, and should take little of that node's time. */
+    private static final long POLL_GAP_PER_LEAF_NS = 1_000_000;
+
     enum Stage {
         BARRIER_ON,
         ROOTS,
@@ -226,7 +229,8 @@ final class GcCycle {
 
     /** Asks less often as a stage drags on: that wastes a twentieth of its time at most. */
     private void afterGap(Runnable task) {
-        long gapNs = Math.max(MIN_POLL_GAP_NS, Math.min(resendNs, (loop.nanoTime() - stageSinceNs) / 20));
+        long leastNs = Math.max(MIN_POLL_GAP_NS, (long) (Math.sqrt(shards.length) * POLL_GAP_PER_LEAF_NS));
+        long gapNs = Math.max(leastNs, Math.min(resendNs, (loop.nanoTime() - stageSinceNs) / 20));
         loop.schedule(gapNs, () -> {
             if (!isOver) task.run();
         });

@@ -49,6 +49,14 @@ final class MarkOutbox {
 
     private static final int SHORT_BATCH_BURST = 16;
 
+    /**
+     * N9. Where packets are dear, short batches are deferred while so many are unacknowledged. They then share packets and
+     * commits, so they need no window, and a much smaller ration. The last few go direct, since the whole mark may wait for each.
+     */
+    private static final int MIN_WAITING_TO_DEFER = 16;
+
+    private static final long DEFERRED_BATCH_GAP_NS = 100_000;
+
     private final int source;
     private final long cycle;
     private final Routes routes;
@@ -86,6 +94,7 @@ final class MarkOutbox {
         final Writer frame;
 
         int refs;
+        boolean isDeferred;
 
         MarkBatch(long token, Writer frame) {
             this.token = token;
@@ -204,7 +213,7 @@ final class MarkOutbox {
             if (isFlushing() && token - flushToken < 0) unflushedBatches--;
             to.lastProgressNs = nowNs;
             to.doublings = 0;
-            batchesInFlight--;
+            if (!batch.isDeferred) batchesInFlight--;
             check(unacknowledged >= 0 && batchesInFlight >= 0, "G5: a batch is acknowledged once");
             noteIfFilled(to);
             sendFullBatches(nowNs);
@@ -228,8 +237,8 @@ final class MarkOutbox {
             to.isWaiting = false;
             // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
             if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
-            sendFirst(to, nowNs);
-            shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
+            boolean defers = routes.arePacketsDear() && unacknowledgedBatches >= MIN_WAITING_TO_DEFER;
+            shortBatchesPaidToNs += sendFirst(to, defers, nowNs) ? DEFERRED_BATCH_GAP_NS : SHORT_BATCH_GAP_NS;
         }
         return resendNs / 2;
     }
@@ -238,7 +247,7 @@ final class MarkOutbox {
         while (batchesInFlight < WINDOW && !filled.isEmpty()) {
             Destination to = filled.remove();
             to.isFilled = false;
-            if (canSendFull(to)) sendFirst(to, nowNs);
+            if (canSendFull(to)) sendFirst(to, false, nowNs);
             noteIfFilled(to);
         }
     }
@@ -255,15 +264,18 @@ final class MarkOutbox {
         filled.add(to);
     }
 
-    private void sendFirst(Destination to, long nowNs) {
+    /** Returns whether the batch was deferred. */
+    private boolean sendFirst(Destination to, boolean defers, long nowNs) {
         MarkBatch batch = to.unsent.remove();
         if (to.unsent.isEmpty()) open[to.shard] = null;
         ShardMarkMessage.end(batch.frame);
         if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
         to.inFlight.add(batch);
-        batchesInFlight++;
+        batch.isDeferred = defers && batch.frame.length() <= Link.MAX_DEFERRED_BYTES;
+        if (!batch.isDeferred) batchesInFlight++;
         counters.marksSent += batch.refs;
-        transmit(to, batch);
+        transmit(to, batch, batch.isDeferred);
+        return batch.isDeferred;
     }
 
     private void resendOverdue(long nowNs) {
@@ -273,14 +285,15 @@ final class MarkOutbox {
             if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < patienceNs << to.doublings) continue;
             to.doublings = Math.min(MAX_DOUBLINGS, to.doublings + 1);
             to.lastProgressNs = nowNs;
-            for (MarkBatch batch : to.inFlight) transmit(to, batch);
+            for (MarkBatch batch : to.inFlight) transmit(to, batch, false);
             // In case the guess is dead: any other member will answer with a redirect, or as the new leader.
             routes.sendToOthers(to.shard, to.inFlight.getFirst().frame);
         }
     }
 
-    private void transmit(Destination to, MarkBatch batch) {
+    private void transmit(Destination to, MarkBatch batch, boolean defers) {
         Link link = routes.toLeader(to.shard);
-        if (link != null) link.send(batch.frame);
+        if (link != null && defers) link.defer(batch.frame);
+        else if (link != null) link.send(batch.frame);
     }
 }

@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
  * reported. A request that was still queued is like one made later: its own references are marked, and that is enough.
  */
 public final class RootReport implements RootTable.Scanner {
+    /**
+     * N8. A report has a few marks for nearly every shard. Sent all at once to hundreds, those packets and their answers would hold up
+     * the program's calls for many milliseconds. So where packets are dear, marks ride with writes, and only so often go alone.
+     */
+    private static final long LONE_BATCH_GAP_NS = 1_000_000;
+
+    /** What a tick of the sessions may send. */
+    private static final int LONE_BATCH_BURST = 10;
+
     final ProgramLoop loop;
     private final JointReport joint;
     private final RootTable table;
@@ -40,10 +49,12 @@ public final class RootReport implements RootTable.Scanner {
     private int awaited;
 
     private boolean markingReply;
+    private long loneBatchesPaidToNs;
 
     RootReport(ProgramLoop loop, MessageEncoder encoder, RootTable table, ShardSessions sessions, JointReport joint) {
         this.loop = loop;
         this.joint = joint;
+        loneBatchesPaidToNs = loop.now();
         this.table = table;
         this.sessions = sessions;
         sessions.listen(session -> parts.add(session.shard, new ShardReport(loop, encoder, this, session)));
@@ -131,6 +142,14 @@ public final class RootReport implements RootTable.Scanner {
     void resolved(RequestFrame frame) {
         markingReply = false;
         if (frame.inReport) oneFewer();
+    }
+
+    /** Whether a short batch of marks may have a packet to itself now. */
+    boolean takeRation() {
+        long aheadNs = Math.max(loneBatchesPaidToNs - loop.now(), -LONE_BATCH_BURST * LONE_BATCH_GAP_NS);
+        if (aheadNs >= 0) return false;
+        loneBatchesPaidToNs = loop.now() + aheadNs + LONE_BATCH_GAP_NS;
+        return true;
     }
 
     void awaitOneMore() {

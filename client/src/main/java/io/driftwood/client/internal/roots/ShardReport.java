@@ -75,6 +75,19 @@ final class ShardReport implements SessionListener {
 
     @Override
     public void flush(Link leader) {
+        if (waiting.isEmpty() || inFlight.size() == WINDOW) return;
+        boolean isRationed =
+                session.locator.arePacketsDear() && waiting.getFirst().refs.size() < BATCH;
+        if (!isRationed || report.takeRation()) sendWaiting(leader);
+    }
+
+    /** Marks that go with a write cost nothing: they share its packet, its entry in the log, and the packet of its reply. */
+    @Override
+    public void framesSent(Link leader) {
+        if (!waiting.isEmpty() && session.hasUnansweredWrites()) sendWaiting(leader);
+    }
+
+    private void sendWaiting(Link leader) {
         while (!waiting.isEmpty() && inFlight.size() < WINDOW) {
             MarkBatch batch = waiting.remove();
             batch.token = ++lastToken;
@@ -87,6 +100,7 @@ final class ShardReport implements SessionListener {
     public void resend(Link leader) {
         for (MarkBatch batch : inFlight)
             if (batch.sentTo != leader || session.locator.isLost(batch.sentNs, batch.sendings)) send(batch, leader);
+        flush(leader);
     }
 
     @Override
