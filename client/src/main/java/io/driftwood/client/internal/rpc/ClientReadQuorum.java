@@ -165,6 +165,10 @@ public final class ClientReadQuorum {
         return expected || spare != null;
     }
 
+    boolean hasAskedAbout(RequestFrame frame) {
+        return highestAsked >= frame.number;
+    }
+
     /** How long after the leader's reply a follower's answer is overdue. */
     long hedgeAfterNs() {
         return Math.max(MIN_HEDGE_NS, locator.roundTripNs());

@@ -308,6 +308,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void awaitQuorum(RequestFrame frame, RequestFrame.Provisional reply) {
         frame.provisional = reply;
+        // X11: it left with no check, and a report has begun since. No answer is on its way, so there is nothing to
+        // wait for.
+        if (!readQuorum.hasAskedAbout(frame)) readQuorum.askTheRest(frame, lastNumber);
         if (awaitingQuorum != 0 || locator.isFar()) return;
         awaitingQuorum = frame.number;
         loop.after(readQuorum.hedgeAfterNs(), hedge);
