@@ -63,7 +63,16 @@ record SeedPlan(
                 List.of(LoopCounts.ONE));
         if (random.chance(30)) plan = plan.withTightDisks();
         else if (random.chance(15)) plan = plan.withRelinking(random);
-        return random.chance(35) ? plan.withSeveralLoops(random) : plan;
+        if (random.chance(35)) plan = plan.withSeveralLoops(random);
+        return random.chance(25) ? plan.withThrift() : plan;
+    }
+
+    /** N8. Left to measure, a little cluster would never save packets. If processes differed before, they still do. */
+    private SeedPlan withThrift() {
+        List<Grouping> choices = groupings.size() == 1
+                ? List.of(Grouping.THRIFTY)
+                : List.of(Grouping.THRIFTY, Grouping.THRIFTY, Grouping.MEASURED, Grouping.ALWAYS);
+        return new SeedPlan(nodes, latencyNs, stormNs, stormWhileForming, faults, tuning, mix, choices, relinks, loops);
     }
 
     private SeedPlan withSeveralLoops(SeededRandom random) {
