@@ -99,8 +99,8 @@ public final class AsyncScope {
     private CompletableFuture<View> read(Ref object, int field, ReadPath path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner.forNext(), object, field, path, engine.deadline(timeoutNs()));
-        engine.start(CallListener.Kind.READ, read, read.promise);
-        return read.promise;
+        read.start();
+        return read;
     }
 
     /**
@@ -110,8 +110,8 @@ public final class AsyncScope {
     public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
         engine.checkOwns(table);
         PathRead read = new PathRead(owner.forNext(), table, key, path, engine.deadline(timeoutNs()));
-        engine.start(CallListener.Kind.READ, read, read.promise);
-        return read.promise.thenQuietly(read::lookup);
+        read.start();
+        return read.thenQuietly(read::lookup);
     }
 
     public CompletableFuture<@Nullable Ref> getRef(Ref object, int field) {

@@ -8,8 +8,6 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,57 +18,62 @@ final class AttemptReads extends Readings<View> {
 
     private final Object monitor;
     private final HandleOwner owner;
-    private final LongSupplier deadlineNs;
+    private final LongSupplier dueNs;
 
     /** X11: whether they go without term checks. */
     boolean allowsStale;
 
     boolean hasEnded;
 
-    AttemptReads(Object monitor, HandleOwner owner, LongSupplier deadlineNs, boolean allowsStale) {
+    AttemptReads(Object monitor, HandleOwner owner, LongSupplier dueNs, boolean allowsStale) {
         this.monitor = monitor;
         this.owner = owner;
-        this.deadlineNs = deadlineNs;
+        this.dueNs = dueNs;
         this.allowsStale = allowsStale;
     }
 
     CompletableFuture<View> read(Ref object, ReadPath path) {
         owner.engine.checkOwns(object);
-        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs.getAsLong());
-        return start(read, this::noteAll, tree -> tree);
+        return new NotedRead(object, PathRead.ITSELF, path) {
+            @Override
+            void addGuards(@Nullable View tree) {
+                noteAll(tree);
+            }
+        }.send();
     }
 
     /** The caller has checked the handle. */
     CompletableFuture<View> read(Ref object, SomeFields fields) {
-        PathRead read = new PathRead(owner, object, fields, deadlineNs.getAsLong());
-        Consumer<@Nullable View> note =
-                view -> fields.forEachGuard(Objects.requireNonNull(view), guard -> add(guard, read.firstReply));
-        return start(read, note, view -> view);
+        return new NotedRead(object, fields) {
+            @Override
+            void addGuards(@Nullable View view) {
+                fields.forEachGuard(Objects.requireNonNull(view), guard -> add(guard, firstReply));
+            }
+        }.send();
     }
 
     /** The caller has checked the handle. */
     CompletableFuture<@Nullable View> follow(Ref object, int field, ReadPath path) {
-        PathRead read = new PathRead(owner, object, field, path, deadlineNs.getAsLong());
         long id = object.id;
-        Consumer<@Nullable View> note = tree -> {
-            add(new Access.ExpectRef(id, field, tree == null ? Refs.NULL : tree.id()), read.firstReply);
-            noteAll(tree);
-        };
-        return this.<@Nullable View>start(read, note, tree -> tree);
+        return new NotedRead(object, field, path) {
+            @Override
+            void addGuards(@Nullable View tree) {
+                add(new Access.ExpectRef(id, field, tree == null ? Refs.NULL : tree.id()), firstReply);
+                noteAll(tree);
+            }
+        }.send();
     }
 
     CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
         owner.engine.checkOwns(table);
-        PathRead read = new PathRead(owner, table, key, path, deadlineNs.getAsLong());
-        Consumer<@Nullable View> note = tree -> {
-            add(read.entryAsRead(key), read.firstReply);
-            noteAll(tree);
+        NotedRead read = new NotedRead(table, key, path) {
+            @Override
+            void addGuards(@Nullable View tree) {
+                add(entryAsRead(key), firstReply);
+                noteAll(tree);
+            }
         };
-        return start(read, note, read::lookup);
-    }
-
-    private void noteAll(@Nullable View tree) {
-        if (tree != null) tree.forEach(this::note);
+        return read.send().thenApply(read::lookup);
     }
 
     private void note(View view) {
@@ -83,48 +86,70 @@ final class AttemptReads extends Readings<View> {
         add(reading, reading.bytes());
     }
 
-    private <T extends @Nullable Object> CompletableFuture<T> start(
-            PathRead read, Consumer<@Nullable View> note, Function<View, T> toResult) {
-        if (allowsStale) read.allowStale();
-        CompletableFuture<T> result = new CompletableFuture<>();
-        owner.engine.start(CallListener.Kind.READ, read, read.promise);
-        read.promise.whenDone((tree, failure) -> {
+    /** A read that adds to the readings before its future completes. */
+    private abstract class NotedRead extends PathRead {
+        NotedRead(Ref object, int field, ReadPath path) {
+            super(owner, object, field, path, dueNs.getAsLong());
+        }
+
+        NotedRead(Ref object, SomeFields fields) {
+            super(owner, object, fields, dueNs.getAsLong());
+        }
+
+        NotedRead(Ref table, byte[] key, @Nullable ReadPath path) {
+            super(owner, table, key, path, dueNs.getAsLong());
+        }
+
+        abstract void addGuards(@Nullable View tree);
+
+        final NotedRead send() {
+            if (allowsStale) allowStale();
+            start();
+            return this;
+        }
+
+        final void noteAll(@Nullable View tree) {
+            if (tree == null || mutableObjects == 0) return;
+            if (mutableObjects == 1 && !tree.isImmutable()) note(tree);
+            else tree.forEach(AttemptReads.this::note);
+        }
+
+        @Override
+        final void deliver(@Nullable View tree, @Nullable DriftwoodException failure) {
             try {
-                if (failure != null) fail(result, failure);
-                else if (!result.isDone()) give(noteUnlessEnded(read, tree, note), toResult.apply(tree), result);
+                if (failure != null) passOn(failure);
+                else if (!isDone()) give(noteUnlessEnded(tree), tree);
             } catch (RuntimeException | Error refused) {
-                fail(result, refused);
+                passOn(refused);
             }
-        });
-        return result;
-    }
-
-    /** Returns the leader that has to be confirmed before the read can be believed, if there is one. */
-    private @Nullable ShardTerm noteUnlessEnded(PathRead read, @Nullable View tree, Consumer<@Nullable View> note) {
-        synchronized (monitor) {
-            // X11. The body has not waited for this read, so nothing will validate it.
-            if (hasEnded) return read.unconfirmed;
-            if (read.unconfirmed != null) noteUnconfirmed(read.unconfirmed);
-            note.accept(tree);
-            return null;
         }
-    }
 
-    private <T extends @Nullable Object> void give(
-            @Nullable ShardTerm toConfirm, T value, CompletableFuture<T> result) {
-        if (toConfirm == null) {
-            result.complete(value);
-            return;
+        /** Returns the leader that has to be confirmed before the read can be believed, if there is one. */
+        private @Nullable ShardTerm noteUnlessEnded(@Nullable View tree) {
+            synchronized (monitor) {
+                // X11. The body has not waited for this read, so nothing will validate it.
+                if (hasEnded) return unconfirmed;
+                if (unconfirmed != null) noteUnconfirmed(unconfirmed);
+                addGuards(tree);
+                return null;
+            }
         }
-        confirm(toConfirm).whenDone((stillLeads, failure) -> {
-            if (failure != null) fail(result, failure);
-            else if (stillLeads) result.complete(value);
-            else fail(result, new RefusedException(LEADER_CHANGED));
-        });
-    }
 
-    private static void fail(CompletableFuture<?> result, Throwable failure) {
-        result.completeExceptionally(CallFuture.passedOn(failure));
+        private void give(@Nullable ShardTerm toConfirm, @Nullable View tree) {
+            if (toConfirm == null) {
+                complete(tree);
+                return;
+            }
+            confirm(toConfirm).whenDone((stillLeads, failure) -> {
+                if (failure != null) passOn(failure);
+                else if (stillLeads) complete(tree);
+                else passOn(new RefusedException(LEADER_CHANGED));
+            });
+        }
+
+        private void passOn(Throwable failure) {
+            completeExceptionally(passedOn(failure));
+        }
     }
 
     /** X11: whether that leader still leads. */
@@ -132,7 +157,7 @@ final class AttemptReads extends Readings<View> {
         CallFuture<Boolean> promise = new CallFuture<>();
         TermProbe probe = new TermProbe(leader, promise);
         probe.traceBy(owner.trace);
-        owner.engine.start(() -> owner.engine.program.submit(probe, deadlineNs.getAsLong()), promise);
+        owner.engine.start(() -> owner.engine.program.submit(probe, dueNs.getAsLong()), promise);
         return promise;
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * completes it {@link LoopThread#callBack later in the turn}. What is chained to it may find itself on another thread than the loop's, and
  * must post to the {@link Engine} like any caller.
  */
-final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T>, Runnable {
+class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T>, Runnable {
     private CallFuture<T> waiting = this;
 
     /** A caller's thread settles only a call that the loop never got, or after it has seen that the loop has stopped. */
@@ -64,7 +64,12 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
 
     /** Completes it as it has been settled. It is its own callback, which saves an object for each call. */
     @Override
-    public void run() {
+    public final void run() {
+        deliver(value, failure);
+    }
+
+    /** A subclass does here what it would otherwise chain to itself, which takes three more objects. It may be on any thread. */
+    void deliver(@Nullable T value, @Nullable DriftwoodException failure) {
         if (failure == null) complete(value);
         else if (!completeExceptionally(failure)) waiting.cancel(false); // Nobody has the second future.
     }

@@ -13,17 +13,18 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A read that follows a {@link ReadPath}: one request for each stretch that lies together on a shard, all in parallel. */
-final class PathRead implements Runnable {
+/**
+ * A read that follows a {@link ReadPath}: one request for each stretch that lies together on a shard, all in parallel. It is its own
+ * future.
+ */
+class PathRead extends CallFuture<View> {
     /** In place of a field: the path starts at the object itself. */
     static final int ITSELF = -1;
 
     private static final int MAX_OBJECTS = Limit.PATH_OBJECTS.max();
 
-    final CallFuture<View> promise = new CallFuture<>();
     private final HandleOwner owner;
     private final ProgramProtocol program;
     private final Ref start;
@@ -36,6 +37,9 @@ final class PathRead implements Runnable {
     private int objects = -1;
 
     private @Nullable View root;
+
+    /** How many of the objects that it has read are mutable. */
+    int mutableObjects;
     /** The one that the start's own fields came in. */
     byte[] firstReply = ClientCall.NO_BYTES;
 
@@ -48,7 +52,7 @@ final class PathRead implements Runnable {
         this.program = owner.engine.program;
         this.start = start;
         this.deadlineNs = deadlineNs;
-        first = field == ITSELF ? new FromObject(start.id(), path, this::setRoot) : new FromField(field, path);
+        first = field == ITSELF ? new FromObject(start.id(), path, null, 0) : new FromField(field, path);
     }
 
     /** Looks up a key. The read is of its value, unless the path is null. */
@@ -85,23 +89,14 @@ final class PathRead implements Runnable {
         return new Access.ExpectEntry(start.id, entry.tag, key, entry.value);
     }
 
-    private void setRoot(View view) {
-        root = view;
+    /** On the caller's thread. */
+    final void start() {
+        owner.engine.start(CallListener.Kind.READ, first, this);
     }
 
-    private void setLaterRoot(View view) {
-        root = later(view);
-    }
-
-    private static View later(View view) {
-        view.cameLater = true;
-        return view;
-    }
-
-    @Override
-    public void run() {
+    private void begin() {
         if (owner.engine.isReleased(start.owner) || owner.rootSet.isReleased()) {
-            promise.failed(HandleOwner.CLOSED);
+            failed(HandleOwner.CLOSED);
             return;
         }
         program.hold(owner.rootSet, start.id);
@@ -119,12 +114,12 @@ final class PathRead implements Runnable {
 
     /** False if that is one too many. */
     private boolean countObject() {
-        if (++objects == MAX_OBJECTS + 1) promise.failed(CallFailure.badArgument(Limit.PATH_OBJECTS.reached()));
+        if (++objects == MAX_OBJECTS + 1) failed(CallFailure.badArgument(Limit.PATH_OBJECTS.reached()));
         return objects <= MAX_OBJECTS;
     }
 
     /** One request. Its reply is laid out as {@link Op#FOLLOW} says. */
-    private abstract class Stretch extends Request {
+    private abstract class Stretch extends Request implements Runnable {
         final long id;
         private final boolean hasEdges;
 
@@ -158,13 +153,19 @@ final class PathRead implements Runnable {
 
         abstract void read(Reader in);
 
+        /** The first stretch carries the read to the loop. */
+        @Override
+        public final void run() {
+            begin();
+        }
+
         final void setFlags() {
             if (hasEdges && passesOn) ops.array()[1 + Long.BYTES] |= PathLayout.PASS_ON;
         }
 
         /** Goes on from an edge that this request's shard did not follow. */
-        final void goOn(long next, ReadPath then, Consumer<View> found) {
-            FromObject rest = new FromObject(next, then, found);
+        final void goOn(long next, ReadPath then, @Nullable View from, int index) {
+            FromObject rest = new FromObject(next, then, from, index);
             if (!passesOn || !then.isImmutable || Refs.shard(next) == shardOr(0)) {
                 submit(rest);
             } else if (countObject()) {
@@ -177,19 +178,19 @@ final class PathRead implements Runnable {
         @Override
         protected final void onReply(Reader in) {
             // A closed scope holds nothing, so the references in this reply could not safely be followed.
-            if (owner.rootSet.isReleased() && hasEdges) promise.failed(HandleOwner.CLOSED);
-            if (promise.hasGivenUp()) return;
+            if (owner.rootSet.isReleased() && hasEdges) failed(HandleOwner.CLOSED);
+            if (hasGivenUp()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             if (this == first) firstReply = reply;
             if (mayBeStale()) unconfirmed = answeredBy();
             owner.answered();
             read(in.wrap(reply, 0, reply.length));
-            if (--unanswered == 0) promise.done(root);
+            if (--unanswered == 0) done(root);
         }
 
         @Override
         protected final void onFailure(CallFailure failure) {
-            promise.failed(failure);
+            failed(failure);
         }
 
         /** Reads an image, and what a path found from it. */
@@ -198,11 +199,12 @@ final class PathRead implements Runnable {
             ObjectLayout.skip(in);
             program.holdEdges(owner.rootSet, in.array(), at);
             View view = new View(owner, object, object == id ? shardOr(0) : Refs.shard(object), in.array(), at, path);
+            if (!view.isImmutable()) mutableObjects++;
             for (int index = 0; index < path.edges.length; index++) {
                 ReadPath.Edge edge = path.edges[index];
                 switch (edge.reach()) {
                     case ONE -> readOne(view, index, edge.then(), in);
-                    case EACH -> readEach(view.beginEach(index), in.u16(), edge.then(), in);
+                    case EACH -> readEach(view, view.beginEach(index), in.u16(), edge.then(), in);
                     case CHAIN -> readLinks(view.beginChain(index), edge.times(), in);
                 }
             }
@@ -212,16 +214,16 @@ final class PathRead implements Runnable {
         private void readOne(View from, int index, ReadPath then, Reader in) {
             long next = in.i64();
             if (isPresent(in)) from.found(index, visit(next, then, in));
-            else if (next != Refs.NULL) goOn(next, then, view -> from.found(index, view));
+            else if (next != Refs.NULL) goOn(next, then, from, index);
         }
 
-        private void readEach(Followed<@Nullable View> elements, int count, ReadPath then, Reader in) {
+        private void readEach(View from, Followed<@Nullable View> elements, int count, ReadPath then, Reader in) {
             for (int i = 0; i < count; i++) {
                 long next = in.i64();
                 boolean isPresent = isPresent(in);
                 elements.found.add(isPresent ? visit(next, then, in) : null);
-                int index = i;
-                if (!isPresent && next != Refs.NULL) goOn(next, then, view -> elements.found.set(index, later(view)));
+
+                if (!isPresent && next != Refs.NULL) goOn(next, then, from, ~i);
             }
         }
 
@@ -259,17 +261,27 @@ final class PathRead implements Runnable {
 
     private final class FromObject extends Stretch {
         private final ReadPath path;
-        private final Consumer<View> found;
 
-        FromObject(long id, ReadPath path, Consumer<View> found) {
+        /** The view that leads to it, or null if it is the result itself. */
+        private final @Nullable View from;
+
+        /** The edge by which it does, or the complement of the element. */
+        private final int index;
+
+        FromObject(long id, ReadPath path, @Nullable View from, int index) {
             super(id, path);
             this.path = path;
-            this.found = found;
+            this.from = from;
+            this.index = index;
         }
 
         @Override
         void read(Reader in) {
-            found.accept(visit(id, path, in));
+            View view = visit(id, path, in);
+            view.cameLater = from == null ? this != first : index < 0;
+            if (from == null) root = view;
+            else if (index < 0) from.followEach().found.set(~index, view);
+            else from.found(index, view);
         }
     }
 
@@ -333,7 +345,7 @@ final class PathRead implements Runnable {
             program.hold(owner.rootSet, value);
             if (path == null) return;
             if (in.bool()) root = visit(value, path, in);
-            else goOn(value, path, PathRead.this::setLaterRoot);
+            else goOn(value, path, null, 0);
         }
     }
 
@@ -354,7 +366,7 @@ final class PathRead implements Runnable {
             if (target == Refs.NULL) return;
             program.hold(owner.rootSet, target);
             if (in.bool()) root = visit(target, path, in);
-            else goOn(target, path, PathRead.this::setLaterRoot);
+            else goOn(target, path, null, 0);
         }
     }
 }

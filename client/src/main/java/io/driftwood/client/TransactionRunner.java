@@ -8,9 +8,11 @@ import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
         this.retries = retries;
         seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
+        attemptStartNs = firstDeadlineNs - timeoutNs;
     }
 
     void partOf(NamedWrite call) {
@@ -189,19 +192,19 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
         seeksRoom = false;
-        attemptStartNs = nowNs();
+        if (!isFirstAttempt) attemptStartNs = nowNs();
         Attempt attempt = new Attempt(outcome);
         isFirstAttempt = false;
         try {
             scope.checkOpen();
             if (under != null) attempt.tx.dependOn(under);
-            var unused = body.apply(attempt.tx).whenComplete(attempt::bodyEnded);
+            var unused = body.apply(attempt.tx).handle(attempt);
         } catch (Throwable thrown) {
             attempt.bodyEnded(null, thrown);
         }
     }
 
-    private final class Attempt {
+    private final class Attempt implements BiFunction<T, @Nullable Throwable, Boolean> {
         private final HandleOwner owner = scope.forAttempt();
         private final Transaction tx =
                 new Transaction(owner, leases, isFirstAttempt && engine.program.forecast.expectsValidation());
@@ -209,6 +212,12 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         Attempt(CompletableFuture<T> outcome) {
             this.outcome = outcome;
+        }
+
+        @Override
+        public Boolean apply(T value, @Nullable Throwable wrapped) {
+            bodyEnded(value, wrapped);
+            return true;
         }
 
         void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
@@ -233,7 +242,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private void commitAndSettle(ChangeSet changes, @Nullable T value, @Nullable Throwable thrown) {
-            commitUnderRoots(changes, failure -> committed(changes, value, thrown, failure));
+            RootChecks roots = changes.onlyReads() ? null : tx.rootChecks();
+            if (roots == null) new Commit(changes, value, thrown, null).send();
+            else commitUnderRoots(roots, new Commit(changes, value, thrown, roots));
         }
 
         /** X11. They are of one instant, but that may be from before the transaction began, if their leader had been deposed. */
@@ -260,16 +271,11 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         /** B9. The first check only spares most callers the doubt that the second would leave. */
-        private void commitUnderRoots(ChangeSet changes, Consumer<@Nullable Throwable> then) {
-            RootChecks roots = changes.onlyReads() ? null : tx.rootChecks();
-            if (roots == null) {
-                commit(changes).whenDone((none, failure) -> then.accept(failure));
-                return;
-            }
-            roots.guard(changes);
+        private void commitUnderRoots(RootChecks roots, Commit commit) {
+            roots.guard(commit.changes);
             roots.check(deadlineNs()).whenDone((none, gone) -> {
-                if (gone != null) then.accept(gone);
-                else commit(changes).whenDone((nothing, failure) -> confirm(roots, failure, then));
+                if (gone != null) commit.ended(gone);
+                else commit.send();
             });
         }
 
@@ -287,33 +293,57 @@ final class TransactionRunner<T extends @Nullable Object> {
             return thrown instanceof DriftwoodException ours && ours.saysNothingOfTheData();
         }
 
-        private CallFuture<Void> commit(ChangeSet changes) {
-            wanted = changes;
-            CallFuture<Void> committed = new CallFuture<>();
-            if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
-            HandleOwner holder = committing == engine ? owner : owner.forCommitOnFirstLoop(tx.borrowed());
-            committing.start(
-                    CallListener.Kind.COMMIT,
-                    () -> {
-                        // One that will not run again can't wait for a turn, so it takes its chance.
-                        CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
-                        if (queued != null) committed.failed(queued);
-                        else if (!holder.holdAll(tx.borrowed())) committed.failed(HandleOwner.CLOSED);
-                        else
-                            holder.engine.program.commit(
-                                    changes,
-                                    holder.rootSet,
-                                    contender,
-                                    deadlineNs(),
-                                    owner.trace,
-                                    committed.after(ids -> {
-                                        if (holder != owner) owner.copyAll(holder, ids);
-                                        owner.name(ids);
-                                        return null;
-                                    }));
-                    },
-                    committed);
-            return committed;
+        /** The way of an attempt's changes to the loop, and of their outcome back. */
+        private final class Commit extends CallFuture<long[]> {
+            private final ChangeSet changes;
+
+            // What the body gave.
+            private final @Nullable T result;
+            private final @Nullable Throwable thrown;
+
+            private final @Nullable RootChecks roots;
+            private HandleOwner holder = owner;
+
+            Commit(ChangeSet changes, @Nullable T result, @Nullable Throwable thrown, @Nullable RootChecks roots) {
+                this.changes = changes;
+                this.result = result;
+                this.thrown = thrown;
+                this.roots = roots;
+            }
+
+            void send() {
+                wanted = changes;
+                if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
+                if (committing != engine) holder = owner.forCommitOnFirstLoop(tx.borrowed());
+                committing.start(CallListener.Kind.COMMIT, this::begin, this);
+            }
+
+            private void begin() {
+                // One that will not run again can't wait for a turn, so it takes its chance.
+                CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
+                if (queued != null) failed(queued);
+                else if (!holder.holdAll(tx.borrowed())) failed(HandleOwner.CLOSED);
+                else holder.engine.program.commit(changes, holder.rootSet, contender, deadlineNs(), owner.trace, this);
+            }
+
+            @Override
+            public boolean done(long @Nullable [] made) {
+                long[] ids = Objects.requireNonNull(made);
+                if (holder != owner) owner.copyAll(holder, ids);
+                owner.name(ids);
+                return super.done(null);
+            }
+
+            @Override
+            void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
+                super.deliver(none, failure);
+                if (roots == null) ended(failure);
+                else confirm(roots, failure, this::ended);
+            }
+
+            void ended(@Nullable Throwable failure) {
+                committed(changes, result, thrown, failure);
+            }
         }
 
         private void committed(

@@ -20,7 +20,7 @@ final class Workspace implements ImageBuilder.Maker {
     /** The new objects whose images no view shares, and so can be written in place. Null if there are none. */
     private @Nullable BitSet unshown;
 
-    final List<Ref> borrowed = new ArrayList<>(4);
+    final List<Ref> borrowed = new ArrayList<>();
 
     /** How many of those the attempt holds itself already. */
     private int borrowedHeld;

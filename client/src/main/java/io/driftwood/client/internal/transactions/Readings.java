@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param <V> what the caller keeps of an object that it has read whole
  */
 public abstract class Readings<V> {
-    public final List<Access> guards = new ArrayList<>(2);
+    public final List<Access> guards = new ArrayList<>();
 
     // The latest reading of each mutable object. Most attempts read one, and need no map.
     private long firstObject = Refs.NULL;

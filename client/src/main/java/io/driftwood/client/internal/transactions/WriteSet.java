@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an attempt at a transaction has written to existing objects, channels and named roots, in order. */
 public final class WriteSet {
-    public final List<Access> all = new ArrayList<>(2);
+    public final List<Access> all = new ArrayList<>();
 
     /** Where the first so many writes are, by their objects. Most bodies never read after they write, so it is made when needed. */
     private Map<Long, List<Integer>> byObject = Map.of();
