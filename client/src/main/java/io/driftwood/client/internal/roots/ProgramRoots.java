@@ -56,8 +56,12 @@ public final class ProgramRoots implements RequestListener {
 
     /** Holds all that an image points to. */
     public void holdEdges(RootSet rootSet, byte[] bytes, int imageAt) {
-        for (int field = ObjectLayout.refs(Bytes.i64(bytes, imageAt)) - 1; field >= 0; field--) {
-            long ref = Bytes.i64(bytes, imageAt + ObjectLayout.refOffset(field));
+        if (rootSet.released) return;
+        int from = imageAt + ObjectLayout.refOffset(0);
+        int to = imageAt + ObjectLayout.refOffset(ObjectLayout.refs(Bytes.i64(bytes, imageAt)));
+        if (!report.isMarkingReply() && table.holdIfRoom(rootSet, bytes, from, to)) return;
+        for (int at = from; at < to; at += Long.BYTES) {
+            long ref = Bytes.i64(bytes, at);
             if (ref != Refs.NULL) hold(rootSet, ref);
         }
     }
@@ -117,8 +121,9 @@ public final class ProgramRoots implements RequestListener {
     }
 
     @Override
-    public void exporting(long ref) {
-        updates.export(ref);
+    public void exporting(long ref, boolean isNew) {
+        if (isNew) updates.exportNew(ref);
+        else updates.export(ref);
     }
 
     private final class HeldRequest extends RootHolder implements Request.Hold {

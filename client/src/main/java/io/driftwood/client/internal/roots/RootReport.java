@@ -133,6 +133,11 @@ public final class RootReport implements RootTable.Scanner {
         markingReply = frame.inReport;
     }
 
+    /** Whether it must be told of each reference that the program comes to hold just now. */
+    boolean isMarkingReply() {
+        return markingReply;
+    }
+
     /** The program has come to hold a reference. */
     void acquired(long ref) {
         if (markingReply) visit(ref);

@@ -1,6 +1,8 @@
 package io.driftwood.client.internal.roots;
 
 import io.driftwood.client.internal.common.RefFilter;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +79,23 @@ public final class RootSet extends RootHolder {
         last[at] = ref;
         size++;
         return true;
+    }
+
+    /** Whether so many more need no growth, and no filter. */
+    boolean hasRoomFor(int count) {
+        return size + count <= Math.min(last.length, FILTER_FROM);
+    }
+
+    /** Adds the references in these bytes, for which it has room, and returns how many were not null. */
+    int addAll(byte[] bytes, int from, int to) {
+        int end = size;
+        for (int at = from; at < to; at += Long.BYTES) {
+            long ref = Bytes.i64(bytes, at);
+            if (ref != Refs.NULL) last[end++] = ref;
+        }
+        int added = end - size;
+        size = end;
+        return added;
     }
 
     @Override

@@ -55,6 +55,13 @@ final class RootTable {
         if (rootSet.add(ref)) handles++;
     }
 
+    /** The same for the references that lie in these bytes, in one step. False if the set needs them one by one. */
+    boolean holdIfRoom(RootSet rootSet, byte[] bytes, int from, int to) {
+        if (!rootSet.listed || !rootSet.hasRoomFor((to - from) / Long.BYTES)) return false;
+        handles += rootSet.addAll(bytes, from, to);
+        return true;
+    }
+
     /** The holder no longer has this reference, which a scan that is under way must still be shown. */
     void removed(RootHolder holder, long ref) {
         if (scanner != null && holder.passedBy != scan) scanner.visit(ref);

@@ -40,6 +40,12 @@ public final class RootUpdates implements RootTable.Scanner {
         if (home != null && home.mayHaveLent() && exported.add(ref)) home.export(ref);
     }
 
+    /** The same for one that is no repeat. In the filter it would only push out those that are. */
+    void exportNew(long ref) {
+        BorrowedRefs home = borrowed.find(Refs.shard(ref));
+        if (home != null && home.mayHaveLent()) home.export(ref);
+    }
+
     public void acknowledged(int shard, long sequence) {
         borrowed.get(shard).acknowledged(sequence);
     }

@@ -177,8 +177,8 @@ public final class Dispatcher implements OutcomeHandler {
             return;
         }
         for (int i = 0; i < request.refCount(); i++)
-            if (request.use(i) == Use.VALUE && Refs.shard(request.heldRef(i)) != shard)
-                listener.exporting(request.heldRef(i));
+            if (request.use(i).isStored() && Refs.shard(request.heldRef(i)) != shard)
+                listener.exporting(request.heldRef(i), request.use(i) == Use.PUT);
         CallFailure refusal = sessions.get(shard).offer(request);
         if (refusal != null) fail(request, refusal);
     }
@@ -187,7 +187,7 @@ public final class Dispatcher implements OutcomeHandler {
     private long lostWithItsShard(Request request, int aimedAt) {
         if (selector.isOpen(aimedAt)) return Refs.NULL;
         for (int i = 0; i < request.refCount(); i++)
-            if (request.use(i) != Use.VALUE && selector.isOfLostShard(request.heldRef(i))) return request.heldRef(i);
+            if (!request.use(i).isStored() && selector.isOfLostShard(request.heldRef(i))) return request.heldRef(i);
         return Refs.NULL;
     }
 

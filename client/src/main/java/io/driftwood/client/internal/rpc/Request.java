@@ -123,8 +123,15 @@ public abstract class Request {
         TARGET,
         /** It may be stored, which on another shard than its own exports it (L2). */
         VALUE,
+        /** The same, for a blank that the request fills. No other request has exported it. */
+        PUT,
+
         /** It is only compared or named. */
-        MENTION
+        MENTION;
+
+        boolean isStored() {
+            return this == VALUE || this == PUT;
+        }
     }
 
     protected Request(int capacity) {

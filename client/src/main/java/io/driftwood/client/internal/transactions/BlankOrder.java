@@ -20,20 +20,25 @@ abstract class BlankOrder {
     private static final int MAX_LEASED = Limit.RESERVED_OBJECTS.max();
 
     private final BlankPools pools;
-    private final NewObjects created;
+
     final RootSet rootSet;
 
     /** By the name of a new object. The root set holds them. */
     final long[] blanks;
+
+    /** By name too, so that a commit that has lost need not fetch its images again. */
+    private final byte[] sizeClasses;
 
     private int leasesAwaited;
 
     /** @param blanks those that have been taken already and never sent, and NULL for the rest */
     BlankOrder(BlankPools pools, NewObjects created, RootSet rootSet, long[] blanks) {
         this.pools = pools;
-        this.created = created;
+
         this.rootSet = rootSet;
         this.blanks = blanks;
+        sizeClasses = new byte[blanks.length];
+        for (int name = 0; name < blanks.length; name++) sizeClasses[name] = (byte) created.sizeClass(name);
     }
 
     /** Where an object's blank is to come from, or NONE if it is to have none. */
@@ -53,7 +58,7 @@ abstract class BlankOrder {
         for (int name = 0; name < blanks.length; name++) {
             int shard = shardOf(name);
             if (Refs.shard(blanks[name]) == shard) continue;
-            blanks[name] = pools.take(shard, created.sizeClass(name), rootSet);
+            blanks[name] = pools.take(shard, sizeClasses[name], rootSet);
             hasAll &= blanks[name] != Refs.NULL;
         }
         if (hasAll) filled(false);
@@ -66,14 +71,14 @@ abstract class BlankOrder {
      */
     final void giveBack() {
         if (rootSet.isReleased()) return;
-        for (int name = blanks.length - 1; name >= 0; name--) pools.giveBack(blanks[name], created.sizeClass(name));
+        for (int name = blanks.length - 1; name >= 0; name--) pools.giveBack(blanks[name], sizeClasses[name]);
     }
 
     private void leaseTheRest() {
         Map<Integer, List<Integer>> byPool = new TreeMap<>();
         for (int name = 0; name < blanks.length; name++) {
             if (blanks[name] != Refs.NULL || shardOf(name) == ShardSelector.NONE) continue;
-            int pool = shardOf(name) * SizeClasses.COUNT + created.sizeClass(name);
+            int pool = shardOf(name) * SizeClasses.COUNT + sizeClasses[name];
             byPool.computeIfAbsent(pool, none -> new ArrayList<>()).add(name);
         }
         List<Request> leases = new ArrayList<>();
@@ -90,7 +95,7 @@ abstract class BlankOrder {
         private final List<Integer> names;
 
         OwnLease(List<Integer> names) {
-            pools.super(shardOf(names.get(0)), created.sizeClass(names.get(0)), names.size(), names.size());
+            pools.super(shardOf(names.get(0)), sizeClasses[names.get(0)], names.size(), names.size());
             this.names = names;
         }
 

@@ -86,7 +86,7 @@ final class CommitEncoder {
         for (int put = from; put < to; put++) {
             int name = nameOf(put);
             // L2: a blank that is posted is exported, like any reference that another shard will keep.
-            request.ref(blanks[name], Use.VALUE);
+            request.ref(blanks[name], Use.PUT);
             writeImage(request, created.image(name), blanks, to - from == puts.length);
         }
     }
