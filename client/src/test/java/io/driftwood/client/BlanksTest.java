@@ -20,6 +20,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** X1: how a commit gets the references of its new objects, and what it sends. */
@@ -85,6 +86,65 @@ class BlanksTest {
         CommitWriter.setLong(expected, id(1, 3), 0, 1);
         assertArrayEquals(
                 expected.toArray(), stage.one(MessageType.WRITE).requests().get(0));
+    }
+
+    /** Grows shard 2's pool to a target of 16, and leaves it empty, with a refill of 32 on its way. */
+    private Sent emptyAPoolThatHasGrown() {
+        links(20);
+        stage.grantBlanks();
+        links(16);
+        return writeTo(2);
+    }
+
+    private Sent writeTo(int shard) {
+        return stage.take(MessageType.WRITE).stream()
+                .filter(write -> write.group() == shard)
+                .findAny()
+                .orElseThrow();
+    }
+
+    private List<CompletableFuture<Ref>> links(int count) {
+        return IntStream.range(0, count).mapToObj(i -> link(8)).toList();
+    }
+
+    @Test
+    void commitsThatFindABusyPoolEmptyShareItsRefills() {
+        Sent refill = emptyAPoolThatHasGrown();
+        links(40);
+        Sent another = stage.one(MessageType.WRITE);
+        assertEquals(1, another.requests().size());
+        stage.reply(refill, stage.grant(refill.requests().get(0)));
+        assertEquals(32, stage.one(MessageType.WRITE).requests().size());
+        stage.reply(another, stage.grant(another.requests().get(0)));
+        assertEquals(8, writeTo(1).requests().size());
+    }
+
+    @Test
+    void commitsThatARefillDoesNotServeSendLeasesOfTheirOwn() {
+        Sent refill = emptyAPoolThatHasGrown();
+        links(3);
+        stage.none(MessageType.WRITE);
+        stage.reply(refill, ok());
+        assertEquals(3, stage.grantBlanks());
+        assertEquals(3, stage.one(MessageType.WRITE).requests().size());
+    }
+
+    @Test
+    void aCommitThatWaitsForARefillIsRefusedByItsDeadline() {
+        emptyAPoolThatHasGrown();
+        var waiting = link(8);
+        stage.pass(5020);
+        failure(RefusedException.class, waiting);
+    }
+
+    @Test
+    void aCommitThatWaitsForARefillEndsWithItsClient() {
+        emptyAPoolThatHasGrown();
+        var waiting = link(8);
+        stage.none(MessageType.WRITE);
+        var unused = stage.heap.closeAsync();
+        stage.turn();
+        assertFalse(failure(ClosedException.class, waiting).mayHaveTakenEffect());
     }
 
     @Test

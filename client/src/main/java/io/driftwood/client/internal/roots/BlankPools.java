@@ -9,11 +9,13 @@ import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.CommitWriter;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.SizeClasses;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A commit takes a blank for each of its new objects. A pool that is half empty asks for more, and the request rides in a
  *       frame of commits.
- *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own, so nothing ever waits here. The pool then grows.
+ *   <li>A commit that finds a pool empty sends a {@link BlankLease} of its own, and the pool then grows. At one that has grown already it
+ *       waits for a refill instead, since leases for single commits would treble the writes of a program that is behind. If the shard
+ *       is slow to give enough, or refuses, it sends its own after all.
  *   <li>A pool shrinks when it is little used, and lets its blanks go when it is idle. They are then garbage. One that is wanted
  *       again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
  * </ol>
@@ -32,8 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class BlankPools {
     private static final int MIN_STOCK = 8;
 
-    /** A pool has up to twice this. Several of them fit in a root update, beside what else is held (L2). */
-    private static final int MAX_STOCK = 1024;
+    /** A pool has up to twice this, which fits in a root update beside what else is held (L2). */
+    private static final int MAX_STOCK = 3072;
+
+    public static final long MAX_WAIT_NS = 250 * MS;
 
     private static final int MAX_IDLE_STOCK = 128;
     private static final long REVIEW_NS = 500 * MS;
@@ -66,6 +72,24 @@ public final class BlankPools {
             if (other != null && other.stock.count() > 0) return other.take(rootSet);
         }
         return Refs.NULL;
+    }
+
+    /** A commit that has found a pool empty. It is told one of these, within {@link #MAX_WAIT_NS}. */
+    public interface RefillWaiter {
+        /** It can now {@link #take} what it asked for. */
+        void refilled();
+
+        void notRefilled();
+    }
+
+    private record Wait(RefillWaiter waiter, int count) {}
+
+    /** False if the commit had better send a lease of its own. */
+    public boolean awaitRefill(int shard, int sizeClass, int count, RefillWaiter waiter) {
+        Pool pool = pool(shard, sizeClass);
+        if (pool.target == MIN_STOCK || count > pool.target) return false;
+        pool.await(new Wait(waiter, count));
+        return true;
     }
 
     /** The blank must be held at this instant, and no request that has run, or may yet run, may have filled or posted it. */
@@ -105,7 +129,14 @@ public final class BlankPools {
         /** It asks for more when it has fewer than this. */
         int target = MIN_STOCK;
 
-        boolean isRefilling;
+        boolean isRefillDue;
+
+        // How many blanks the refills in flight have asked for, and how many the commits that wait here need.
+        int asked;
+        int owed;
+
+        final ArrayDeque<Wait> waits = new ArrayDeque<>(0);
+        boolean isTimed;
 
         /** Since its last refill. */
         boolean hasRunOut;
@@ -122,10 +153,49 @@ public final class BlankPools {
         void noteUse() {
             usedLately++;
             if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
-            if (isRefilling || stock.count() > target) return;
-            isRefilling = true;
+            if (isRefillDue || asked > 0 || stock.count() > target) return;
+            isRefillDue = true;
             // After this turn's other commits, so that it makes up for them too.
-            loop.beforeFlush(() -> dispatcher.submit(new Refill(this), loop.now() + REFILL_NS));
+            loop.beforeFlush(() -> {
+                isRefillDue = false;
+                if (asked == 0) refill();
+            });
+        }
+
+        private void refill() {
+            int most = Math.min(Limit.RESERVED_OBJECTS.max(), Math.max(target, 2 * target - stock.count()));
+            asked += most;
+            dispatcher.submit(new Refill(this, most), loop.now() + REFILL_NS);
+        }
+
+        void await(Wait wait) {
+            waits.add(wait);
+            owed += wait.count;
+            if (!isTimed)
+                loop.after(MAX_WAIT_NS, () -> {
+                    isTimed = false;
+                    turnAway();
+                });
+            isTimed = true;
+            if (asked < owed) refill();
+        }
+
+        /** Nobody is left waiting without a refill in flight, so the end of the program reaches them all. */
+        void refillEnded(int most) {
+            asked -= most;
+            while (!waits.isEmpty() && waits.element().count <= stock.count())
+                nextWaiter().refilled();
+            if (asked < owed) turnAway();
+        }
+
+        private void turnAway() {
+            while (!waits.isEmpty()) nextWaiter().notRefilled();
+        }
+
+        private RefillWaiter nextWaiter() {
+            Wait wait = waits.remove();
+            owed -= wait.count;
+            return wait.waiter;
         }
 
         long take(RootSet rootSet) {
@@ -195,22 +265,24 @@ public final class BlankPools {
     /** It must have none, so a shard that is short of room keeps what it has for commits that are waiting. */
     private final class Refill extends BlankLease {
         private final Pool pool;
+        private final int most;
 
-        Refill(Pool pool) {
-            super(pool.shard, pool.sizeClass, 0, Math.max(pool.target, 2 * pool.target - pool.stock.count()));
+        Refill(Pool pool, int most) {
+            super(pool.shard, pool.sizeClass, 0, most);
             this.pool = pool;
+            this.most = most;
         }
 
         @Override
         protected void granted() {
             if (pool.hasRunOut && pool.usedLately > pool.target) pool.target = Math.min(MAX_STOCK, 2 * pool.target);
             pool.hasRunOut = false;
-            pool.isRefilling = false;
+            pool.refillEnded(most);
         }
 
         @Override
         protected void onFailure(CallFailure failure) {
-            pool.isRefilling = false;
+            pool.refillEnded(most);
         }
     }
 }

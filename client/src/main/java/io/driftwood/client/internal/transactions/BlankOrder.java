@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** X1: gets a blank for each of a transaction's new objects, from the pools if it can, and otherwise by leases of its own. */
-abstract class BlankOrder {
+abstract class BlankOrder implements BlankPools.RefillWaiter {
     static final CallFailure TOO_LATE =
             CallFailure.refused("the transaction has used up its own deadline, and was not committed");
     private static final int MAX_LEASED = Limit.RESERVED_OBJECTS.max();
@@ -30,6 +30,7 @@ abstract class BlankOrder {
     private final byte[] sizeClasses;
 
     private int leasesAwaited;
+    private boolean hasAwaitedRefill;
 
     /** @param blanks those that have been taken already and never sent, and NULL for the rest */
     BlankOrder(BlankPools pools, NewObjects created, RootSet rootSet, long[] blanks) {
@@ -48,6 +49,11 @@ abstract class BlankOrder {
 
     abstract boolean waitsForRoomAt(int shard);
 
+    /** Whether it has the time for that. */
+    boolean mayAwaitRefill() {
+        return false;
+    }
+
     abstract void filled(boolean hasWaited);
 
     /** It may be called once for each lease. A blank that nobody holds is garbage, so a lease that may have run is no effect. */
@@ -61,8 +67,33 @@ abstract class BlankOrder {
             blanks[name] = pools.take(shard, sizeClasses[name], rootSet);
             hasAll &= blanks[name] != Refs.NULL;
         }
-        if (hasAll) filled(false);
-        else leaseTheRest();
+        if (hasAll) filled(hasAwaitedRefill);
+        else if (!mayAwaitRefill() || !awaitRefill()) leaseTheRest();
+    }
+
+    /** At the first pool that has failed it. Any others have been asked to refill too. */
+    private boolean awaitRefill() {
+        int first = 0;
+        while (blanks[first] != Refs.NULL) first++;
+        int count = 0;
+        for (int name = first; name < blanks.length; name++)
+            if (blanks[name] == Refs.NULL && poolOf(name) == poolOf(first)) count++;
+        hasAwaitedRefill = true;
+        return pools.awaitRefill(shardOf(first), sizeClasses[first], count, this);
+    }
+
+    @Override
+    public final void refilled() {
+        takeBlanks();
+    }
+
+    @Override
+    public final void notRefilled() {
+        leaseTheRest();
+    }
+
+    private int poolOf(int name) {
+        return shardOf(name) * SizeClasses.COUNT + sizeClasses[name];
     }
 
     /**
@@ -78,8 +109,7 @@ abstract class BlankOrder {
         Map<Integer, List<Integer>> byPool = new TreeMap<>();
         for (int name = 0; name < blanks.length; name++) {
             if (blanks[name] != Refs.NULL || shardOf(name) == ShardSelector.NONE) continue;
-            int pool = shardOf(name) * SizeClasses.COUNT + sizeClasses[name];
-            byPool.computeIfAbsent(pool, none -> new ArrayList<>()).add(name);
+            byPool.computeIfAbsent(poolOf(name), none -> new ArrayList<>()).add(name);
         }
         List<Request> leases = new ArrayList<>();
         for (List<Integer> names : byPool.values()) {

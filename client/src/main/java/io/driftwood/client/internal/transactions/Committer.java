@@ -218,6 +218,12 @@ public final class Committer {
             return plan.shardOf(name);
         }
 
+        /** A refill does not wait for room, so most of the time is kept for a lease that does. */
+        @Override
+        boolean mayAwaitRefill() {
+            return loop.now() - firstNs + BlankPools.MAX_WAIT_NS < (deadlineNs - firstNs) / 4;
+        }
+
         /** As the commit itself would. */
         @Override
         boolean waitsForRoomAt(int shard) {
