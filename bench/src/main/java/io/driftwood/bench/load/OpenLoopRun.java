@@ -35,9 +35,12 @@ final class OpenLoopRun {
      * A planner that is behind begins only so many in a turn, for each node. With more, what is in flight outgrows the
      * processor's cache, each replan costs twice as much, and it never catches up.
      */
-    private static final int AT_ONCE_PER_NODE = 12;
+    private static final int AT_ONCE_PER_NODE = 16;
 
-    /** One that is further behind than this is overloaded. For a second it offers all that is due, for its client to queue or refuse. */
+    /**
+     * One that is further behind than this, and has gained nothing in as long again, is overloaded. For a second it offers all that is due,
+     * for its client to queue or refuse. One that has only stalled catches up sooner at its usual pace.
+     */
     private static final long OVERLOADED_NS = SECOND_NS / 10;
 
     private static final int MAX_AT_ONCE = 1024;
@@ -86,6 +89,10 @@ final class OpenLoopRun {
     private double nextNs;
 
     private long overloadedUntilNs = startNs;
+
+    // When it last looked at how far behind it is, and what it found.
+    private long lookedNs = startNs;
+    private double wasBehindNs;
 
     /** Readings of a process's counters, or their growth over the measured part of a run. */
     record Effort(long elapsedNs, long cpuNs, long packets) {
@@ -149,8 +156,7 @@ final class OpenLoopRun {
     private void pace() {
         long nowNs = System.nanoTime();
         boolean stopped = isStopping();
-        if (nowNs - startNs - nextNs > OVERLOADED_NS) overloadedUntilNs = nowNs + SECOND_NS;
-        int most = nowNs - overloadedUntilNs < 0 ? OVERLOADED_AT_ONCE : atOnce;
+        int most = isOverloaded(nowNs) ? OVERLOADED_AT_ONCE : atOnce;
         for (int begun = 0; begun < most; nextNs += random.nextExponential() * SECOND_NS / ratePerS()) {
             long dueNs = startNs + (long) nextNs;
             if (stopped && dueNs - stopNs > 0) {
@@ -174,6 +180,16 @@ final class OpenLoopRun {
             begun++;
         }
         paceAfter(0);
+    }
+
+    private boolean isOverloaded(long nowNs) {
+        if (nowNs - lookedNs >= OVERLOADED_NS) {
+            double behindNs = nowNs - startNs - nextNs;
+            if (wasBehindNs > OVERLOADED_NS && behindNs >= wasBehindNs) overloadedUntilNs = nowNs + SECOND_NS;
+            lookedNs = nowNs;
+            wasBehindNs = behindNs;
+        }
+        return nowNs - overloadedUntilNs < 0;
     }
 
     private double ratePerS() {
