@@ -102,6 +102,11 @@ final class AttemptReads extends Readings<View> {
 
         abstract void addGuards(@Nullable View tree);
 
+        @Override
+        public final int prefetch() {
+            return guards.size() + getNumberOfDependents();
+        }
+
         final NotedRead send() {
             if (allowsStale) allowStale();
             start();

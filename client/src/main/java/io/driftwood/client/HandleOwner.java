@@ -91,6 +91,13 @@ final class HandleOwner {
         engine.program.submit(request, deadlineNs);
     }
 
+    /** On the loop, once no body can be declaring objects. See {@link Request#prefetch}. */
+    int prefetch() {
+        int sum = rootSet.isReleased() ? 1 : 0;
+        for (int i = 0; i < created.size(); i++) sum += (int) created.get(i).id;
+        return sum;
+    }
+
     void answered() {
         hasHadAnswer = true;
     }

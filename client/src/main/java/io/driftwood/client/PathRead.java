@@ -153,6 +153,12 @@ class PathRead extends CallFuture<View> {
 
         abstract void read(Reader in);
 
+        @Override
+        protected final int prefetch() {
+            int sum = owner.rootSet.prefetch() + PathRead.this.prefetch();
+            return root == null ? sum : sum + root.shard() + firstReply.length;
+        }
+
         /** The first stretch carries the read to the loop. */
         @Override
         public final void run() {

@@ -318,6 +318,12 @@ final class TransactionRunner<T extends @Nullable Object> {
                 committing.start(CallListener.Kind.COMMIT, this::begin, this);
             }
 
+            @Override
+            public int prefetch() {
+                int sum = owner.prefetch() + scope.prefetch() + changes.writes().size();
+                return sum + outcome.getNumberOfDependents() + (int) leases.waitedNs();
+            }
+
             private void begin() {
                 // One that will not run again can't wait for a turn, so it takes its chance.
                 CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;

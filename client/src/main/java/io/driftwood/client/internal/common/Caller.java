@@ -13,4 +13,9 @@ public interface Caller<T extends @Nullable Object> {
     void overdue(String why);
 
     boolean hasGivenUp();
+
+    /** Brings what {@link #done} needs into the cache. The result means nothing. */
+    default int prefetch() {
+        return 0;
+    }
 }

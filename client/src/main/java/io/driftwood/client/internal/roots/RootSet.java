@@ -32,6 +32,11 @@ public final class RootSet extends RootHolder {
     /** A scope that polls the same few objects for a long time should not grow. */
     private @Nullable RefFilter recent;
 
+    /** Brings the place for the next references into the cache. The result means nothing. */
+    public int prefetch() {
+        return size < last.length ? (int) last[size] + (int) last[last.length - 1] : 0;
+    }
+
     public boolean isReleased() {
         return released;
     }

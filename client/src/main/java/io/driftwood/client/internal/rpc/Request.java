@@ -138,6 +138,14 @@ public abstract class Request {
         ops = new Writer(capacity);
     }
 
+    /**
+     * Reads a word of each object that {@link #onReply} will need, and returns their sum. They have left the cache since it was sent, and
+     * the processor fetches those of a whole frame at once if it is asked in a short loop.
+     */
+    protected int prefetch() {
+        return 0;
+    }
+
     /** The results of its operations. Any references in them must be held before this returns. */
     protected abstract void onReply(Reader in);
 

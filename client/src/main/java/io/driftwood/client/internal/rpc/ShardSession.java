@@ -85,6 +85,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private long nextDeadlineNs;
     private int requestsPerFrame = Lane.FRAME_REQUESTS;
     private int redirects;
+
+    /** Only so that the compiler keeps the reads. */
+    int prefetched;
+
     private boolean gaveAway;
 
     ShardSession(ProgramLoop loop, MessageEncoder encoder, ShardSessions sessions, LeaderLocators locators, int shard) {
@@ -372,9 +376,16 @@ public final class ShardSession implements LeaderLocator.Pinger {
         RequestList.checkOutcomes(sessions.result.wrap(reply.array(), reply.position(), reply.remaining()), requests);
     }
 
+    /** The requests themselves come first, since each tells where the rest of its objects are. */
+    private void prefetch(List<Request> requests) {
+        for (int i = 0; i < requests.size(); i++) prefetched += requests.get(i).retries;
+        for (int i = 0; i < requests.size(); i++) prefetched += requests.get(i).prefetch();
+    }
+
     private void settle(RequestFrame frame, Reader in) {
         remove(frame);
         for (SessionListener listener : listeners) listener.beginReply(frame);
+        prefetch(frame.requests);
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {
             Request request = frame.requests.get(i);

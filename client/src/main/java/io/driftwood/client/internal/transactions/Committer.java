@@ -494,6 +494,11 @@ public final class Committer {
         }
 
         private final class Decision extends Part {
+            @Override
+            protected int prefetch() {
+                return plan.home + blanks.length + caller.prefetch();
+            }
+
             /** Guards alone, on one shard, have no head. They are then a read, and are not logged. */
             Decision(CommitEncoder encoder) {
                 super(plan.home, encoder);
