@@ -21,16 +21,17 @@ public final class AckedWrites {
     /** Every combination of an account's doubts is tried, so there can't be many. */
     private static final int MAX_DOUBTS_IN_ACCOUNT = 16;
 
-    private final AtomicLongArray wins = new AtomicLongArray(ACCOUNTS);
-    private final AtomicLongArray sums = new AtomicLongArray(ACCOUNTS);
+    /** For each account, its count of wins and then its sum, which so share a line of the cache. */
+    private final AtomicLongArray accounts = new AtomicLongArray(2 * ACCOUNTS);
+
     private final Set<Doubt> doubts = ConcurrentHashMap.newKeySet();
 
     /** A compare-and-set whose outcome the planner never learned. */
     private record Doubt(int account, long fingerprint) {}
 
     public void add(long order, long plans, long fingerprints) {
-        wins.addAndGet(account(order), plans);
-        sums.addAndGet(account(order), fingerprints);
+        accounts.addAndGet(2 * account(order), plans);
+        accounts.addAndGet(2 * account(order) + 1, fingerprints);
     }
 
     void doubt(long order, long fingerprint) {
@@ -43,6 +44,14 @@ public final class AckedWrites {
         doubts.remove(new Doubt(account(order), fingerprint));
     }
 
+    private long wins(int account) {
+        return accounts.get(2 * account);
+    }
+
+    private long sum(int account) {
+        return accounts.get(2 * account + 1);
+    }
+
     private static int account(long order) {
         return (int) (order % ACCOUNTS);
     }
@@ -50,7 +59,7 @@ public final class AckedWrites {
     /** How many races were won. */
     public long wins() {
         long total = 0;
-        for (int account = 0; account < ACCOUNTS; account++) total += wins.get(account);
+        for (int account = 0; account < ACCOUNTS; account++) total += wins(account);
         return total;
     }
 
@@ -58,7 +67,7 @@ public final class AckedWrites {
     public void merge(AckedWrites other) {
         synchronized (other) {
             for (int account = 0; account < ACCOUNTS; account++) {
-                add(account, other.wins.get(account), other.sums.get(account));
+                add(account, other.wins(account), other.sum(account));
             }
             doubts.addAll(other.doubts);
         }
@@ -68,10 +77,10 @@ public final class AckedWrites {
     public synchronized List<String> differences(AckedWrites heap) {
         List<String> differences = new ArrayList<>();
         for (int account = 0; account < ACCOUNTS; account++) {
-            long extraWins = heap.wins.get(account) - wins.get(account);
-            if (!doubtsExplain(account, extraWins, heap.sums.get(account) - sums.get(account))) {
+            long extraWins = heap.wins(account) - wins(account);
+            if (!doubtsExplain(account, extraWins, heap.sum(account) - sum(account))) {
                 differences.add("orders %d modulo %d: the %d plans published are not the %d acknowledged"
-                        .formatted(account, ACCOUNTS, heap.wins.get(account), wins.get(account)));
+                        .formatted(account, ACCOUNTS, heap.wins(account), wins(account)));
             }
         }
         return differences;
@@ -96,7 +105,7 @@ public final class AckedWrites {
         List<Doubt> open = List.copyOf(doubts);
         ByteBuffer out = ByteBuffer.allocate(16 * ACCOUNTS + 12 * open.size());
         for (int account = 0; account < ACCOUNTS; account++) {
-            out.putLong(wins.get(account)).putLong(sums.get(account));
+            out.putLong(wins(account)).putLong(sum(account));
         }
         for (Doubt doubt : open) out.putInt(doubt.account).putLong(doubt.fingerprint);
         return out.array();

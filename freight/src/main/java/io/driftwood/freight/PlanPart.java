@@ -14,9 +14,6 @@ enum PlanPart {
 
     static final List<PlanPart> ALL = List.of(values());
 
-    /** The six that a replan makes. */
-    static final List<PlanPart> NEW = ALL.subList(1, ALL.size());
-
     private final int parent;
 
     PlanPart(int parent) {

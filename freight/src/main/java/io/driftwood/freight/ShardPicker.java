@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
  */
 public final class ShardPicker {
     private static final int FEW = 4;
+    private static final int[] PARENTS =
+            PlanPart.ALL.stream().mapToInt(part -> part.parent().ordinal()).toArray();
 
     /** One shard on each of the nodes in use. */
     private final int[] shards;
@@ -25,10 +27,6 @@ public final class ShardPicker {
 
         int shard(PlanPart part) {
             return shards[part.ordinal()];
-        }
-
-        private void put(PlanPart part, int shard) {
-            shards[part.ordinal()] = shard;
         }
     }
 
@@ -52,8 +50,9 @@ public final class ShardPicker {
 
     Layout choose(int orderShard, RandomGenerator random) {
         Layout layout = new Layout();
-        layout.put(PlanPart.ORDER, orderShard);
-        for (PlanPart part : PlanPart.NEW) layout.put(part, below(layout.shard(part.parent()), orderShard, random));
+        layout.shards[PlanPart.ORDER.ordinal()] = orderShard;
+        for (int part = 1; part < PARENTS.length; part++)
+            layout.shards[part] = below(layout.shards[PARENTS[part]], orderShard, random);
         return layout;
     }
 

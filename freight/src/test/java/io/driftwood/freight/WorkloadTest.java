@@ -27,7 +27,7 @@ class WorkloadTest {
             double remote = 0;
             for (int i = 0; i < DRAWS; i++) {
                 ShardPicker.Layout layout = picker.choose(2, random);
-                for (PlanPart part : PlanPart.NEW) {
+                for (PlanPart part : PlanPart.ALL.subList(1, PlanPart.ALL.size())) {
                     used.add(layout.shard(part) / 2);
                     if (layout.shard(part) / 2 != layout.shard(part.parent()) / 2) remote++;
                 }
