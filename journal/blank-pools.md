@@ -47,3 +47,14 @@ lease the blanks that are to be posted from a pool of their own, which the shard
 | `named-blank-not-exported` | 3 |
 | `filled-blank-given-back` | 6 |
 | `blank-in-two-plans` | 27 |
+
+## A pool under a backlog
+
+A pool kept 1,024 to 2,048 blanks, which lasts a planner that does 100,000 replans a second about 10 ms. Once a shard's writes took longer than that, every commit sent a lease of its own to each of its shards.
+So a cluster that was behind was given two or three times as many writes, and the benchmark's wait for blanks rose to 50 ms.
+
+Now a commit that finds a pool empty waits for its refill, if the pool has grown, and further refills are sent as those that wait outnumber what has been asked for. A pool may have three times as many.
+In 4 s of an overload, a planner's 150,000 commits sent 136 refills, and still 31,000 leases of their own. Most of those are probably the shard's doing: once unfilled blanks take a sixteenth of its limit it grants no refill,
+and 19,000 commits had abandoned theirs because its outbox was full. Near the limit, 120,000 commits sent from 700 to 6,000. No gain in the rate could be seen through the crowded machine's noise.
+
+**Not built:** one lease for all of a turn's commits that must have their blanks. Each has its own deadline, and its own idea of whether to wait for room.
