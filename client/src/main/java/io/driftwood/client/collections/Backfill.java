@@ -61,11 +61,9 @@ final class Backfill {
     }
 
     static void putAll(Merger index, List<Entry> unsorted) {
-        List<Entry> sorted = unsorted.stream()
-                .map(Sortable::of)
-                .sorted()
-                .map(Sortable::entry)
-                .toList();
+        Sortable[] all = unsorted.stream().map(Sortable::of).toArray(Sortable[]::new);
+        Arrays.parallelSort(all);
+        List<Entry> sorted = Arrays.stream(all).map(Sortable::entry).toList();
         int each = Math.max(MIN_LANE_ENTRIES, sorted.size() / MAX_LANES + 1);
         List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
         for (int to = sorted.size(); to > 0; to -= each) {
@@ -110,36 +108,55 @@ final class Backfill {
         int end = done;
         for (int bytes = 0; end < entries.size() && end - done < most && bytes < MAX_KEY_BYTES; end++)
             bytes += entries.get(end).key().length;
-        return fillFrom(tx, done, end, MAX_LEAVES);
-    }
-
-    private CompletableFuture<Integer> fillFrom(TypedTransaction tx, int from, int end, int leavesLeft) {
-        if (from == end || leavesLeft == 0) return completedFuture(from);
-        return tree.route(new Source(tx), entries.get(from).key()).thenCompose(route -> {
-            int to = firstNotBelow(Keys.lowered(route.high()), from + 1, end);
-            tried = to - done;
-            // If the way was out of date, the next step comes back for what this leaf did not cover.
-            return fill(tx, from, to)
-                    .thenCombine(fillFrom(tx, to, end, leavesLeft - 1), (here, later) -> here < to ? here : later);
+        List<byte[]> firstKeys = new ArrayList<>();
+        return findLeaves(new Source(tx), done, end, firstKeys).thenCompose(reached -> {
+            tried = reached - done;
+            TreeChanges changes = TreeChanges.of(index, tx);
+            if (tried <= MAX_LOOKED_UP * firstKeys.size())
+                return Parts.all(entries.subList(done, reached).stream().map(entry -> putIfAbsent(changes, entry)))
+                        .thenApply(all -> reached);
+            return Parts.all(firstKeys.stream().map(key -> tree.read(new Source(tx), key, null)))
+                    .thenCompose(leaves -> refill(changes, leaves, reached));
         });
     }
 
-    private CompletableFuture<Integer> fill(TypedTransaction tx, int from, int to) {
-        TreeChanges changes = TreeChanges.of(index, tx);
-        if (to - from <= MAX_LOOKED_UP)
-            return Parts.all(entries.subList(from, to).stream().map(entry -> putIfAbsent(changes, entry)))
-                    .thenApply(all -> to);
-        return tree.read(new Source(tx), entries.get(from).key(), null).thenApply(leaf -> {
-            int covered = firstNotBelow(leaf.high(), from + 1, to);
-            if (leaf.tag() != Indexes.BUILDING) return covered;
-            byte[][] taken = new byte[leaf.size()][];
-            Arrays.setAll(taken, leaf::key);
-            changes.insertAll(
-                    leaf,
-                    entries.subList(from, covered).stream()
-                            .filter(entry -> Arrays.binarySearch(taken, entry.key(), Keys.ORDER) < 0));
-            return covered;
-        });
+    /** Notes the first key for each leaf, and gives the end of the entries for those. */
+    private CompletableFuture<Integer> findLeaves(Source source, int from, int end, List<byte[]> firstKeys) {
+        if (from == end || firstKeys.size() == MAX_LEAVES) return completedFuture(from);
+        firstKeys.add(entries.get(from).key());
+        return tree.route(source, entries.get(from).key())
+                .thenCompose(route ->
+                        findLeaves(source, firstNotBelow(Keys.lowered(route.high()), from + 1, end), end, firstKeys));
+    }
+
+    /** If the way was out of date, the leaves have a gap, and the next step goes on from there. */
+    private CompletableFuture<Integer> refill(TreeChanges changes, List<TreeNode> leaves, int end) {
+        List<TreeNode> filled = new ArrayList<>();
+        List<List<Entry>> contents = new ArrayList<>();
+        int next = done;
+        for (TreeNode leaf : leaves) {
+            if (next == end || !leaf.covers(entries.get(next).key())) continue;
+            int from = next;
+            next = firstNotBelow(leaf.high(), from + 1, end);
+            List<Entry> merged = merge(leaf.entries(), entries.subList(from, next));
+            if (leaf.tag() != Indexes.BUILDING || merged.size() == leaf.size()) continue;
+            filled.add(leaf);
+            contents.add(merged);
+        }
+        int reached = next;
+        return changes.refill(filled, contents).thenApply(written -> reached);
+    }
+
+    /** Of those with one key, it keeps the leaf's own. */
+    private static List<Entry> merge(List<Entry> own, List<Entry> more) {
+        List<Entry> merged = new ArrayList<>(own.size() + more.size());
+        int next = 0;
+        for (Entry entry : more) {
+            while (next < own.size() && !Keys.isBelow(entry.key(), own.get(next).key())) merged.add(own.get(next++));
+            if (merged.isEmpty() || !Arrays.equals(merged.get(merged.size() - 1).key(), entry.key())) merged.add(entry);
+        }
+        merged.addAll(own.subList(next, own.size()));
+        return merged;
     }
 
     private static CompletableFuture<Void> putIfAbsent(TreeChanges changes, Entry entry) {
@@ -149,8 +166,12 @@ final class Backfill {
     }
 
     private int firstNotBelow(byte[] fence, int from, int end) {
-        int at = from;
-        while (at < end && Keys.isBelow(entries.get(at).key(), fence)) at++;
-        return at;
+        int low = from;
+        for (int high = end; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Keys.isBelow(entries.get(middle).key(), fence)) low = middle + 1;
+            else high = middle;
+        }
+        return low;
     }
 }

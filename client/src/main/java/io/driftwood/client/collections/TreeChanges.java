@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,10 +117,13 @@ final class TreeChanges implements Deferred {
         known.put(key, new Change(key, Objects.requireNonNull(known.get(key)).found, value));
     }
 
-    /** For keys that a leaf covers and lacks. The attempt must have read that whole, which stands for looking them up. */
-    void insertAll(TreeNode leaf, Stream<Entry> entries) {
-        Lookup absent = new Lookup(leaf.ref(), leaf.tag(), leaf.size(), null, null);
-        entries.forEach(entry -> known.put(entry.key(), new Change(entry.key(), absent, entry.value())));
+    /** Gives leaves that the attempt has read whole all their entries anew. It must change nothing else in the tree. */
+    CompletableFuture<Void> refill(List<TreeNode> leaves, List<List<Entry>> entries) {
+        if (leaves.size() > 1 && leaves.stream().anyMatch(leaf -> leaf.ref().equals(tree.root)))
+            throw new ConflictException("the root was split since it was read");
+        List<Entry> links = new ArrayList<>();
+        for (int i = 0; i < leaves.size(); i++) links.addAll(replace(leaves.get(i), entries.get(i), false, true));
+        return link(links);
     }
 
     /** A copy, or a body that moved each entry ahead of its own stream would meet it again (the Halloween problem). */
