@@ -2,6 +2,7 @@ package io.driftwood.client.internal.transactions;
 
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Refs;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -69,5 +70,17 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
     public boolean sends() {
         for (int i = 0; i < writes.size(); i++) if (writes.get(i) instanceof Access.Send) return true;
         return false;
+    }
+
+    /** The tables of which it has read only that some keys are absent. */
+    Set<Long> tablesOfNewKeys() {
+        Set<Long> tables = new HashSet<>();
+        for (Access read : reads) if (isOfAbsentKey(read)) tables.add(read.object());
+        for (Access read : reads) if (!isOfAbsentKey(read)) tables.remove(read.object());
+        return tables;
+    }
+
+    private static boolean isOfAbsentKey(Access read) {
+        return read instanceof Access.ExpectEntry entry && entry.value() == Refs.NULL;
     }
 }

@@ -44,6 +44,12 @@ public final class Contention {
     /** With fewer, objects would stand idle while their claimants queue for others (journal/contention.md). */
     private static final int CONFLICTS_BEFORE_CLAIMING = 4;
 
+    /**
+     * X12. One that puts a new key in a leaf loses as a rule because the leaf has filled or been split, and has no rival to wait for. A queue
+     * of such losers would only hold up the writers of other keys, who would join it (journal/busy-ends.md).
+     */
+    private static final int LOSSES_BEFORE_QUEUEING_TO_INSERT = 32;
+
     /** Those conflicts and their waits take about seven attempts' time. With less than this many left, it claims at once. */
     private static final int ATTEMPTS_TO_SPARE = 16;
 
@@ -186,8 +192,9 @@ public final class Contention {
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
             if (lost != null) {
-                for (Access write : lost.writes()) note(write, obstacle);
-                for (Access read : lost.reads()) note(read, obstacle);
+                Set<Long> passedOver = losses < LOSSES_BEFORE_QUEUEING_TO_INSERT ? lost.tablesOfNewKeys() : Set.of();
+                for (Access write : lost.writes()) if (!passedOver.contains(write.object())) note(write, obstacle);
+                for (Access read : lost.reads()) if (!passedOver.contains(read.object())) note(read, obstacle);
                 expectsQueue |= queuedFor.hottest(lost.writes(), loop.now()) != null;
             }
             queues.join(place);
