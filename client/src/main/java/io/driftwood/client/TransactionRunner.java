@@ -212,6 +212,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         Attempt(CompletableFuture<T> outcome) {
             this.outcome = outcome;
+            tx.readings.contender = contender;
         }
 
         @Override

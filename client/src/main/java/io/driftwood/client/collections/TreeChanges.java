@@ -142,15 +142,24 @@ final class TreeChanges implements Deferred {
 
     @Override
     public CompletableFuture<?> flush() {
-        List<Change> changes = changes();
-        if (tree.root.isHeld()) {
-            List<Change> atFullLeaves = firstAtEachFullLeaf(changes);
-            if (atFullLeaves.isEmpty() || atFullLeaves.size() > MAX_SPLITS_APART) return writeLevel(changes);
-            return Parts.all(atFullLeaves.stream().map(this::makeRoom)).thenCompose(done -> writeLevel(changes()));
-        }
+        if (tree.root.isHeld()) return writeOnceThereIsRoom();
         BTree own = new BTree(tree.schema, keptRoot, tree.type, tree.spread);
         tree = own;
-        return completedFuture(changes).thenCompose(this::writeLevel).whenComplete((done, failure) -> own.close());
+        return completedFuture(changes()).thenCompose(this::writeLevel).whenComplete((done, failure) -> own.close());
+    }
+
+    private CompletableFuture<Void> writeOnceThereIsRoom() {
+        List<Change> changes = changes();
+        List<Change> atFullLeaves = firstAtEachFullLeaf(changes);
+        if (atFullLeaves.isEmpty() || atFullLeaves.size() > MAX_SPLITS_APART) return writeLevel(changes);
+        // Others may have filled the new leaf to the brim already.
+        return Parts.all(atFullLeaves.stream().map(this::makeRoom))
+                .thenCompose(areSplit -> areSplit.contains(false) ? writeLevel(changes()) : writeOnceThereIsRoom());
+    }
+
+    private boolean isFull(Change change) {
+        boolean mayOverfill = justSplit.contains(change.found.table());
+        return change.found.entries() >= (mayOverfill ? Splitter.mostEntries(change.key) : CAPACITY);
     }
 
     private List<Change> changes() {
@@ -168,8 +177,7 @@ final class TreeChanges implements Deferred {
     private List<Change> firstAtEachFullLeaf(List<Change> changes) {
         if (splitsOnlyToInsert) return List.of();
         List<Change> blocked = new ArrayList<>(0);
-        for (Change change : changes)
-            if (change.value != null && change.found.entries() >= CAPACITY) blocked.add(change);
+        for (Change change : changes) if (change.value != null && isFull(change)) blocked.add(change);
         if (blocked.isEmpty()) return blocked;
         return byNode(blocked).values().stream()
                 .filter(atLeaf -> atLeaf.size() <= MAX_SINGLE_WRITES)

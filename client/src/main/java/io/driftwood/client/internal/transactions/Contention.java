@@ -291,6 +291,11 @@ public final class Contention {
             if (isAt(obstacle, access)) queues.want(place, access);
         }
 
+        /** An attempt's thread may ask, since this changes only between attempts. */
+        boolean queuesFor(long object) {
+            return objects.containsKey(object);
+        }
+
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
         boolean hasTurn() {
             return !claimedAt.isEmpty();

@@ -21,6 +21,9 @@ public abstract class Readings<V> {
     private @Nullable V first;
     private @Nullable Map<Long, V> others;
 
+    /** Null unless an earlier attempt has lost. */
+    public Contention.@Nullable Contender contender;
+
     /** The one reply that all the readings came in, unless they span instants. */
     private byte @Nullable [] reply;
 
@@ -58,6 +61,8 @@ public abstract class Readings<V> {
 
     /** Takes back all the guards on a table, if they are just so many, and all on entries. */
     public boolean withdrawEntries(long table, int count) {
+        // X9. The split that it would wait for would be waiting for it.
+        if (contender != null && contender.queuesFor(table)) return false;
         List<Access> all =
                 guards.stream().filter(guard -> guard.object() == table).toList();
         if (all.size() != count || !all.stream().allMatch(Access.ExpectEntry.class::isInstance)) return false;
