@@ -6,11 +6,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Splits a full leaf for the writers that have met it, so that writers of different keys don't conflict even where all keys go to one leaf.
@@ -20,22 +16,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  *   <li>One that finds it full writes nothing there. So the leaf soon keeps still (B3).
  *   <li>The first of those in each program splits it, in a transaction that does nothing else. The others wait for that.
  *   <li>Each then finds its key's leaf again, and writes there as if it had found room. A transaction's body does not run again.
- *   <li>If more have waited than a leaf can take, they come back in crowds, about a split and a write apart.
  * </ol>
  */
 final class Splitter {
     /** So that a leaf which is overfilled with them is no larger than one that is full of long keys (B8). */
     private static final int MAX_SHORT_KEY_BYTES = 112;
 
-    private static final int MAX_CROWD = TableLayout.MAX_ENTRIES - BTree.CAPACITY;
-
     private final Merger of;
     private final BTree tree;
     private final SingleFlight splits;
-
-    // Splits of other leaves disturb these, which costs only time.
-    private final AtomicInteger admitted = new AtomicInteger();
-    private volatile Duration latestSplitTook = Duration.ZERO;
 
     Splitter(Merger of, BTree tree) {
         this.of = of;
@@ -54,30 +43,10 @@ final class Splitter {
             return completedFuture(false);
         long place = leaf.id();
         CompletableFuture<Boolean> theirs = splits.beginOrJoin(place, writer.deadline());
-        if (theirs != null) return theirs.thenCompose(isSplit -> isSplit ? admit(writer, key) : completedFuture(false));
-        Duration timeLeft = writer.deadline();
+        if (theirs != null) return theirs;
         return completedFuture(writer).thenCompose(source -> split(source, key)).handle((done, failure) -> {
-            latestSplitTook = timeLeft.minus(writer.deadline()).abs();
-            admitted.set(0);
             splits.end(place, failure == null);
             return failure == null;
-        });
-    }
-
-    /** Step 5. Were they all let go at once, most would find the leaf overfilled, and lose an attempt. */
-    private CompletableFuture<Boolean> admit(Source writer, byte[] key) {
-        int crowdsAhead = admitted.getAndIncrement() / MAX_CROWD;
-        if (crowdsAhead == 0) return completedFuture(true);
-        Duration wait = Collections.min(List.of(
-                latestSplitTook.multipliedBy(2L * crowdsAhead),
-                writer.deadline().dividedBy(4)));
-        return tree.schema.heap().after(wait).thenCompose(later -> {
-            TypedScope scope = tree.scopeFor(writer);
-            return tree.lookUp(new Source(scope), key, null)
-                    .thenCompose(found -> found.entries() < BTree.CAPACITY
-                            ? completedFuture(true)
-                            : makeRoom(writer, found.table(), key))
-                    .whenComplete((hasRoom, failure) -> scope.close());
         });
     }
 
