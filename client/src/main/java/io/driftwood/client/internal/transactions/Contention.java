@@ -192,7 +192,7 @@ public final class Contention {
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
             if (lost != null) {
-                Set<Long> passedOver = losses < LOSSES_BEFORE_QUEUEING_TO_INSERT ? lost.tablesOfNewKeys() : Set.of();
+                Set<Long> passedOver = mustQueueToInsert(obstacle) ? Set.of() : lost.tablesOfNewKeys();
                 for (Access write : lost.writes()) if (!passedOver.contains(write.object())) note(write, obstacle);
                 for (Access read : lost.reads()) if (!passedOver.contains(read.object())) note(read, obstacle);
                 expectsQueue |= queuedFor.hottest(lost.writes(), loop.now()) != null;
@@ -210,6 +210,14 @@ public final class Contention {
             loop.after(Math.max(0, spareNs()), () -> {
                 if (phase == wait) stopWaiting(outOfTime());
             });
+        }
+
+        /** Where others do queue for the leaf, as those do who scan it, it would otherwise never have its turn. */
+        private boolean mustQueueToInsert(@Nullable Obstacle obstacle) {
+            boolean hasSpentAThird = 2 * spentNs > deadlineNs.getAsLong() - loop.now();
+            return obstacle instanceof Obstacle.OwnQueue
+                    || losses >= LOSSES_BEFORE_QUEUEING_TO_INSERT
+                    || hasSpentAThird;
         }
 
         private void moveUp(int wait) {
