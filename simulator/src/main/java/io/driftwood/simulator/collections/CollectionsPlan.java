@@ -31,6 +31,7 @@ record CollectionsPlan(
 
     static CollectionsPlan draw(SeededRandom random) {
         if (random.chance(5)) return chase(random);
+        if (random.chance(8)) return rebuild(random);
         return new CollectionsPlan(
                 random.oneOf(1, 2, 2, 3),
                 random.oneOf(1, 2, 2, 3),
@@ -44,6 +45,12 @@ record CollectionsPlan(
                 List.of(10, random.oneOf(0, 0, 3, 10), random.oneOf(0, 1, 6), random.oneOf(0, 1, 4)),
                 MapGame.Play.drawWeights(random),
                 random.oneOf(0, 0, 0, 0, 40, 100));
+    }
+
+    private static CollectionsPlan rebuild(SeededRandom random) {
+        MapPlan small = new MapPlan("small", random.chance(50), true, 8, 8, true, false);
+        return new CollectionsPlan(
+                3, 1, 20 * MS, 1000, 0, 0, 50, List.of(small), 1, List.of(1, 0, 0), MapGame.Play.rebuildWeights(), 0);
     }
 
     private static CollectionsPlan chase(SeededRandom random) {

@@ -42,7 +42,15 @@ final class MapGame<V extends Record> implements Game {
 
         /** For a run in which readers chase values that lie away from their keys, and keep changing keys (X8). */
         static List<Integer> chaseWeights() {
-            List<Play> plays = List.of(GET, GET, GET, GET, PUT_HANDLE, MOVE, MOVE, MOVE, SCAN);
+            return weightsOf(List.of(GET, GET, GET, GET, PUT_HANDLE, MOVE, MOVE, MOVE, SCAN));
+        }
+
+        /** For a run in which every build of an index is overtaken by writers (B6). */
+        static List<Integer> rebuildWeights() {
+            return weightsOf(List.of(PUT, PUT, PUT, PUT, PUT, PUT, REMOVE, SEARCH, SEARCH, SEARCH, BUILD_OR_DROP));
+        }
+
+        private static List<Integer> weightsOf(List<Play> plays) {
             return Stream.of(values())
                     .map(play -> Collections.frequency(plays, play))
                     .toList();
