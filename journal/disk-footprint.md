@@ -31,4 +31,4 @@ Until the log has gone round once, it also writes every segment twice, since it 
 
 **No run of these twelve met the stall,** with or without a change, so they don't show that it is cured. They were on other hosts than the first three. 12 GB is still over what this disk bore above.
 
-More frequent checkpoints would bring it to about 8. They were not kept, since they take the nodes' processor time, and no gain was shown. That change is two numbers: the 3 in `Checkpointer.thresholdBytes`, and the 2 in `CheckpointPace.logPerByte`, as 1.5 and 1.25.
+More frequent checkpoints would bring it to about 8. They were not kept, since they take the nodes' processor time, and no gain was shown. That change is `cc4c4d66`.
