@@ -72,8 +72,9 @@ public record RecoveryReport(
         return end.configuration();
     }
 
+    /** A copy of just the state that a group was founded on counts as none. It names no members, so it can't tell who may have gone on from there. */
     public boolean isEmpty() {
-        return end.index() == 0;
+        return configuration().voters().isEmpty();
     }
 
     public boolean isWhole() {
