@@ -8,6 +8,7 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.Collection;
@@ -31,31 +32,22 @@ public final class LockTable {
     /** Effects of up to so much for each lock are bounded by the number of locks, so a few large ones can't keep them out. */
     private static final int SMALL_BYTES = 512;
 
+    private static final int HASH_BITS = 12;
+
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
-    private final Map<Long, Prepared> writers = new HashMap<>();
-    private final Holders<Long> readers = new Holders<>();
-    private final Holders<LongField> longReaders = new Holders<>();
+    private final Map<Long, ObjectLocks> byObject = new HashMap<>();
+    private final ObjectLocks unlocked = new ObjectLocks(Refs.NULL);
 
-    /** Each add is here under its field, and under {@link #ALL_LONGS}. */
-    private final Holders<LongField> adders = new Holders<>();
-
-    private final Map<LongField, Escrow> escrows = new HashMap<>();
-    private final Escrow emptyEscrow = new Escrow();
+    /** How many of the locked objects have each hash. Every object that any request touches is looked up, and few get past this. */
+    private final char[] countByHash = new char[1 << HASH_BITS];
 
     public final EntryLocks entries = new EntryLocks();
 
     private int count;
+    private int adds;
     private int effectBytes;
     private int largeBytes;
     private long reservedBytes;
-
-    /** M4: a program chooses the field. Keys that have an order are kept in a tree if they share a hash. */
-    private record LongField(long object, int field) implements Comparable<LongField> {
-        @Override
-        public int compareTo(LongField other) {
-            return object != other.object ? Long.compare(object, other.object) : Integer.compare(field, other.field);
-        }
-    }
 
     /** The ranks of the transactions that share each lock of one kind. */
     static final class Holders<K> {
@@ -134,14 +126,20 @@ public final class LockTable {
 
     /** X12: the same for one who reads only a table's tag, or checks the lock of the key that it reads. */
     void checkReadableByKey(long ref) {
-        if (count == 0) return;
-        Prepared writer = writers.get(ref);
-        if (writer != null) throw locked(writer.id.rank(), ref);
+        if (count > 0) on(ref).checkNoWriter();
+    }
+
+    private ObjectLocks on(long ref) {
+        return count == 0 || countByHash[hash(ref)] == 0 ? unlocked : byObject.getOrDefault(ref, unlocked);
+    }
+
+    private static int hash(long ref) {
+        return (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
     }
 
     /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
     void checkUnread(long ref) {
-        if (count > 0) readers.checkNone(ref, ref);
+        if (count > 0) on(ref).checkUnread();
     }
 
     /** X12: for whoever would write a table other than by key, or move it. */
@@ -150,19 +148,18 @@ public final class LockTable {
     }
 
     public boolean hasAdds() {
-        return !escrows.isEmpty();
+        return adds > 0;
     }
 
     /** X10. As {@link #checkReadable}, for whoever would read or set a long, or {@link #ALL_LONGS}. */
     public void checkNoAdds(long ref, int field) {
-        if (hasAdds()) adders.checkNone(new LongField(ref, field), ref);
+        if (hasAdds()) on(ref).checkNoAdds(field);
     }
 
     /** X10: every add comes here, whether it is to be prepared or made at once. */
     public void checkAdd(long ref, int field, long value, BoundedAdd add) {
         if (count > 0) {
-            longReaders.checkNone(new LongField(ref, ALL_LONGS), ref);
-            longReaders.checkNone(new LongField(ref, field), ref);
+            on(ref).checkUnread(field);
             entries.checkNoUsers(ref);
         }
         if (!isWithinBounds(ref, field, value, add)) throw new RequestFailure(Outcome.OUT_OF_BOUNDS, ref, field, value);
@@ -170,16 +167,7 @@ public final class LockTable {
 
     /** X10: it answers only if the answer is the same whichever of the pending adds commit. */
     public boolean isWithinBounds(long ref, int field, long value, BoundedAdd add) {
-        Escrow escrow = hasAdds() ? escrows.getOrDefault(new LongField(ref, field), emptyEscrow) : emptyEscrow;
-        return switch (escrow.judge(value, add)) {
-            case ADMIT -> true;
-            case REFUSE -> false;
-            case WAIT ->
-                throw locked(
-                        requireNonNull(adders.ranks.get(new LongField(ref, field)))
-                                .last(),
-                        ref);
-        };
+        return on(ref).isWithinBounds(field, value, add);
     }
 
     private static RequestFailure locked(long rank, long ref) {
@@ -187,15 +175,15 @@ public final class LockTable {
     }
 
     boolean hasWriter(long ref) {
-        return count > 0 && writers.containsKey(ref);
+        return on(ref).hasWriter();
     }
 
     /** A transaction whose decision may yet change the object, or null. It is for operators, and may look at every lock. */
     public @Nullable Prepared writerOf(long ref) {
-        if (!adders.ranks.containsKey(new LongField(ref, ALL_LONGS)) && !entries.hasWriters(ref))
-            return writers.get(ref);
+        if (!hasWriter(ref) && !on(ref).hasAdders() && !entries.hasWriters(ref)) return null;
         return prepared.values().stream()
-                .filter(owner -> owner.effects.targets().anyMatch(target -> target == ref))
+                .filter(owner -> owner.locks.contains(new Lock.Exclusive(ref))
+                        || owner.effects.targets().anyMatch(target -> target == ref))
                 .findFirst()
                 .orElse(null);
     }
@@ -218,24 +206,6 @@ public final class LockTable {
     /** Its locks have been checked against those that are held. */
     public void add(Prepared owner) {
         check(prepared.put(owner.id, owner) == null, "X5: a transaction is prepared once");
-        long rank = owner.id.rank();
-        for (Lock lock : owner.locks) {
-            switch (lock) {
-                case Lock.Exclusive(long object) ->
-                    check(writers.put(object, owner) == null, "X5: an object has one writer");
-                case Lock.OnKey key -> entries.add(key, rank);
-                case Lock.Shared(long object, int field) -> {
-                    readers.add(object, rank);
-                    if (field != NO_LONG) longReaders.add(new LongField(object, field), rank);
-                }
-                case Lock.Add(long object, int field, BoundedAdd add) -> {
-                    adders.add(new LongField(object, ALL_LONGS), rank);
-                    adders.add(new LongField(object, field), rank);
-                    escrows.computeIfAbsent(new LongField(object, field), _ -> new Escrow())
-                            .add(add);
-                }
-            }
-        }
         account(owner, 1);
     }
 
@@ -243,34 +213,33 @@ public final class LockTable {
     public @Nullable Prepared release(TransactionId id) {
         Prepared owner = prepared.remove(id);
         if (owner == null) return null;
-        long rank = id.rank();
-        for (Lock lock : owner.locks) {
-            switch (lock) {
-                case Lock.Exclusive(long object) -> writers.remove(object);
-                case Lock.OnKey key -> entries.remove(key, rank);
-                case Lock.Shared(long object, int field) -> {
-                    readers.remove(object, rank);
-                    if (field != NO_LONG) longReaders.remove(new LongField(object, field), rank);
-                }
-                case Lock.Add(long object, int field, BoundedAdd add) -> {
-                    LongField key = new LongField(object, field);
-                    adders.remove(new LongField(object, ALL_LONGS), rank);
-                    adders.remove(key, rank);
-                    Escrow escrow = requireNonNull(escrows.get(key));
-                    escrow.remove(add);
-                    if (escrow.isEmpty()) escrows.remove(key);
-                }
-            }
-        }
         account(owner, -1);
         return owner;
     }
 
     private void account(Prepared owner, int sign) {
+        long rank = owner.id.rank();
+        for (int i = 0; i < owner.locks.size(); i++) {
+            Lock lock = owner.locks.get(i);
+            if (!(lock instanceof Lock.OnKey key)) change(lock, rank, sign);
+            else if (sign > 0) entries.add(key, rank);
+            else entries.remove(key, rank);
+        }
         count += sign * owner.locks.size();
         effectBytes += sign * owner.effects.bytes();
         largeBytes += sign * owner.largeBytes();
         reservedBytes += sign * owner.growthBytes;
+    }
+
+    private void change(Lock lock, long rank, int sign) {
+        if (lock instanceof Lock.Add) adds += sign;
+        Long object = lock.object();
+        ObjectLocks locks = byObject.computeIfAbsent(object, ObjectLocks::new);
+        if (locks.isEmpty()) countByHash[hash(object)]++;
+        locks.change(lock, rank, sign > 0);
+        if (!locks.isEmpty()) return;
+        countByHash[hash(object)]--;
+        byObject.remove(object);
     }
 
     public void write(Writer out) {

@@ -6,13 +6,15 @@ import java.util.Arrays;
 
 /** A multiset of numbers whose extremes are at hand. M4: one frame can ask for those thousands of times, among thousands. */
 final class SortedLongs {
-    private long[] values = new long[2];
+    private static final long[] NONE = {};
+
+    private long[] values = NONE;
     private int size;
 
     void add(long value) {
         int found = Arrays.binarySearch(values, 0, size, value);
         int at = found < 0 ? ~found : found;
-        if (size == values.length) values = Arrays.copyOf(values, 2 * size);
+        if (size == values.length) values = Arrays.copyOf(values, Math.max(2, 2 * size));
         System.arraycopy(values, at, values, at + 1, size - at);
         values[at] = value;
         size++;
