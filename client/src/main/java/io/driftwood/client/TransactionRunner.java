@@ -394,6 +394,9 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         /** It is too late for another attempt. */
         private @Nullable Throwable asRefusal(@Nullable Throwable failure) {
+            // X10. Nor is there time to prove this, so the caller learns only that nothing has happened.
+            if (failure instanceof OutOfBoundsException)
+                return new RefusedException("the transaction ran out of time: " + failure.getMessage());
             boolean isLostRace = failure instanceof ConflictException
                     || (failure instanceof LeaseEndedException && tx.canLeaseAgain());
             return failure != null && retries && isLostRace

@@ -74,6 +74,20 @@ class FieldReadsTest {
     }
 
     @Test
+    void aWatchFollowsOneField(Driftwood heap) throws InterruptedException {
+        try (Scope scope = heap.scope()) {
+            Ref object = scope.allocate(Draft.of().longs(1).bytes(new byte[] {10}));
+            try (var watch = heap.watch(object, (tx, own) -> tx.getLong(own, 0) + tx.getBytes(own, 0)[0])) {
+                assertEquals(11, watch.next());
+                scope.setLong(object, 0, 2);
+                assertEquals(12, watch.next());
+                scope.setBytes(object, 0, new byte[] {20});
+                assertEquals(22, watch.next());
+            }
+        }
+    }
+
+    @Test
     void aFieldThatTheObjectLacksIsAnErrorUntilItIsGrown(Driftwood heap) {
         try (Scope scope = heap.scope()) {
             Ref object = scope.allocate(Draft.of().longs(7));

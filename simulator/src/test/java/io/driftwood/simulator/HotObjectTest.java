@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,22 @@ class HotObjectTest {
             scene.runFor(1);
             assertTrue(others.percentileMs(100) > 150, () -> "it had no turn: " + others);
             assertTrue(others.percentileMs(100) < 600 && others.refused == 0, others::toString);
+        }
+    }
+
+    @Test
+    void commitsThatWereSlowOnceDoNotGetLaterContendersRefused() {
+        try (var scene = new ContentionScene(12)) {
+            Function<AsyncScope, CompletableFuture<?>> countOne = heap -> scene.program.transact(heap, 1, true);
+            Calls counts = scene.new Calls(countOne).by(48, 0);
+            scene.world.runFor(500 * MS);
+            scene.program.process.pause();
+            scene.world.runFor(1200 * MS);
+            scene.program.process.resume();
+            scene.world.runFor(1000 * MS);
+            int refusedEarlier = counts.refused;
+            scene.runFor(1);
+            assertEquals(refusedEarlier, counts.refused);
         }
     }
 

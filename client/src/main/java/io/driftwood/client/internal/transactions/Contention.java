@@ -152,6 +152,9 @@ public final class Contention {
 
         private long waitsSinceNs;
 
+        /** The time that it had left at its first conflict. */
+        private long firstLeftNs;
+
         /** Those that a shard has found. The others never left the program. */
         private int losses;
 
@@ -185,6 +188,7 @@ public final class Contention {
                 @Nullable ChangeSet lost, @Nullable Obstacle obstacle, long tookNs, String why, Caller<Void> next) {
             paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
             if (conflicts > 1) spentNs += tookNs;
+            else firstLeftNs = deadlineNs.getAsLong() - loop.now();
             waitsSinceNs = loop.now();
             attemptNs = tookNs;
             conflict = why;
@@ -280,9 +284,10 @@ public final class Contention {
         }
 
         private long spareNs() {
-            return deadlineNs.getAsLong()
-                    - loop.now()
-                    - 2 * Math.max(MS, Math.max(paceNs, Math.min(commitNs[0], commitNs[1])));
+            // Others' commits may have met an election. If that got every contender refused, none would ever correct
+            // it.
+            long othersNs = Math.min(Math.min(commitNs[0], commitNs[1]), firstLeftNs / 8);
+            return deadlineNs.getAsLong() - loop.now() - 2 * Math.max(MS, Math.max(paceNs, othersNs));
         }
 
         CallFailure outOfTime() {
