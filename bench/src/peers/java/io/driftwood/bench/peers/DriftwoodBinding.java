@@ -1,20 +1,20 @@
 package io.driftwood.bench.peers;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /** YCSB on a {@link HeapMap} of records. The property {@code driftwood.seeds} gives some nodes, with commas between. */
 public final class DriftwoodBinding extends YcsbBinding {
     static final String SEEDS = "driftwood.seeds";
-    static final String CONNECTIONS = "driftwood.connections";
+    static final String LOOPS = "driftwood.loops";
 
     private static final List<Field<Row, byte[]>> COLUMNS = List.of(
             Field.of(Row::f0),
@@ -28,8 +28,8 @@ public final class DriftwoodBinding extends YcsbBinding {
             Field.of(Row::f8),
             Field.of(Row::f9));
 
-    /** YCSB makes a binding for each thread. They take these in turn, one for each connection. */
-    private static final Queue<Table> SHARED = new ArrayDeque<>();
+    /** YCSB makes a binding for each thread. They share one connection. */
+    private static @Nullable Table shared;
 
     private @Nullable Table table;
 
@@ -50,16 +50,18 @@ public final class DriftwoodBinding extends YcsbBinding {
     @Override
     public void init() {
         synchronized (DriftwoodBinding.class) {
-            int connections = Integer.parseInt(getProperties().getProperty(CONNECTIONS, "1"));
-            Table next = SHARED.size() < connections ? connect() : SHARED.remove();
-            SHARED.add(next);
-            table = next;
+            if (shared == null) shared = connect();
+            table = shared;
         }
     }
 
+    static Options options(Properties properties) {
+        return Options.seeds(properties.getProperty(SEEDS, "localhost:7400").split(",", -1))
+                .loops(Integer.parseInt(properties.getProperty(LOOPS, "1")));
+    }
+
     private Table connect() {
-        String[] seeds = getProperties().getProperty(SEEDS, "localhost:7400").split(",", -1);
-        Schema schema = Schema.declare(Driftwood.connect(seeds), Row.class);
+        Schema schema = Schema.declare(Driftwood.connect(options(getProperties())), Row.class);
         return new Table(schema, HeapMap.open(schema, "usertable", String.class, Row.class));
     }
 

@@ -46,8 +46,8 @@ public final class YcsbCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Each makes one call after another.")
     private int threads = 64;
 
-    @Option(names = "--connections", paramLabel = "N", description = "To Driftwood, which the threads share out.")
-    private int connections = 1;
+    @Option(names = "--loops", paramLabel = "N", description = "The most that Driftwood's one connection may use.")
+    private int loops = 2;
 
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Of workload F, before the others.")
     private int warmUpS = 15;
@@ -79,8 +79,8 @@ public final class YcsbCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (!SYSTEMS.containsAll(systems)) throw new CommandException("the systems are " + SYSTEMS);
-        if (Stream.of(runs, rows, threads, seconds, connections).anyMatch(number -> number < 1))
-            throw new CommandException("--runs, --rows, --threads, --seconds and --connections must be positive");
+        if (Stream.of(runs, rows, threads, seconds, loops).anyMatch(number -> number < 1))
+            throw new CommandException("--runs, --rows, --threads, --seconds and --loops must be positive");
         if (systems.contains("redis"))
             out.println(RedisStore.version(Peer.REDIS.program().orElseThrow()));
         for (int run = 1; run <= runs; run++) for (String system : systems) run(system, run);
@@ -95,7 +95,7 @@ public final class YcsbCommand implements Callable<Integer> {
 
     private void run(String system, int run) throws IOException, InterruptedException {
         Path in = Files.createDirectories(directory.resolve(system + "-" + run)).toAbsolutePath();
-        List<String> arguments = Stream.of(system, nodeCores, in, rows, threads, warmUpS, seconds, connections)
+        List<String> arguments = Stream.of(system, nodeCores, in, rows, threads, warmUpS, seconds, loops)
                 .map(Object::toString)
                 .toList();
         List<String> jvm = new ArrayList<>(JVM);

@@ -56,7 +56,7 @@ final class YcsbLoad {
 
     /**
      * The arguments are the system, the servers' cores, the directory, the rows, the threads, the seconds of warm-up
-     * and of each workload, and Driftwood's connections. It prints a line for each workload.
+     * and of each workload, and the most loops of Driftwood's client. It prints a line for each workload.
      */
     public static void main(String[] args) throws Exception {
         PrintStream parent = System.out;
@@ -66,14 +66,14 @@ final class YcsbLoad {
             System.exit(1);
         });
         YcsbLoad load = new YcsbLoad();
-        load.properties.setProperty(DriftwoodBinding.CONNECTIONS, args[7]);
+        load.properties.setProperty(DriftwoodBinding.LOOPS, args[7]);
         load.start(args[0], CoreSet.parse(args[1]), Path.of(args[2]), Integer.parseInt(args[4]));
         load.insert(Integer.parseInt(args[3]));
         load.measure(Mix.F, Integer.parseInt(args[5]));
         for (Mix mix : Mix.values()) parent.println(load.measure(mix, Integer.parseInt(args[6])));
-        String seeds = load.properties.getProperty(DriftwoodBinding.SEEDS);
-        if (seeds != null)
-            parent.println(CollectionScans.measure(Driftwood.connect(seeds.split(",", -1)), Integer.parseInt(args[3])));
+        if (args[0].equals(DRIFTWOOD))
+            parent.println(CollectionScans.measure(
+                    Driftwood.connect(DriftwoodBinding.options(load.properties)), Integer.parseInt(args[3])));
         System.exit(0);
     }
 
