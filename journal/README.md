@@ -105,6 +105,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The client's layers](client-layers.md) | Five layers, which reach upward only through four small interfaces | One cycle of 23 classes became none of over five, and 2,000 seeds ran exactly as before |
 | [Maps, sorted maps and indexes](collections.md) | One B+ tree with fence keys for all three; a shard searches a node, and the rest is transactions | Reads on YCSB are about three times as quick, and going through a map hundreds of times |
 | [Delegated roots](delegated-roots.md) | A name is looked up once; a removal first has every shard log a recall, whose count each reply carries | A `get` by name takes one request, from two, and a `put` one, from three |
+| [Many keys at once](many-keys.md) | A map's calls are written once, with futures; a loader sorts, cuts leaves first, and fills each once | A hundred keys take one round of reads, and a loaded entry a twentieth of a request |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Ordinary types](ordinary-types.md) | Tagged bytes in one field, with handles in a list beside it; annotations rename and retire | All 13 types that a new user tried had been refused |
 | [Older writers](older-writers.md) | Merge a write with the value that it replaces, or refuse it; a guard on the shard keeps a flat put at one round trip | An older program's `update` erased two added fields, and an object was freed |

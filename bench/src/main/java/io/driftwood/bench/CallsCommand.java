@@ -36,6 +36,9 @@ public final class CallsCommand implements Callable<Integer> {
     @Option(names = "--millis", paramLabel = "MS", description = "For each line, after half as long of warming up.")
     private int millis = 1000;
 
+    @Option(names = "--client-loops", paramLabel = "N", description = "The most that the one connection may use.")
+    private int clientLoops = 1;
+
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start.")
     private int nodes = options.nodes;
 
@@ -60,7 +63,7 @@ public final class CallsCommand implements Callable<Integer> {
         options.delayMs = delayMs;
         Path own = directory.resolve("calls-" + ProcessHandle.current().pid());
         try (LocalCluster cluster = LocalCluster.start(options.clusterPlan(own));
-                Driftwood heap = Driftwood.connect(cluster.options())) {
+                Driftwood heap = Driftwood.connect(cluster.options().loops(clientLoops))) {
             CallTimer timer = new CallTimer(
                     heap, Duration.ofMillis(millis), new PrintWriter(System.out, true, Charset.defaultCharset()));
             timer.printHeading();

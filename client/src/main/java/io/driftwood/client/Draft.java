@@ -123,6 +123,13 @@ public final class Draft {
         return this;
     }
 
+    /** What its object will take in the heap, with its parts. It throws if that is more than the heap allows. */
+    public int sizeBytes() {
+        int bytes = check();
+        if (hasParts()) for (Draft part : parts.values()) bytes += part.sizeBytes();
+        return bytes;
+    }
+
     /** Throws unless the heap would take it. Returns its size. */
     int check() {
         checkCounts(refs.length, longs.length, blobs.length);

@@ -14,6 +14,7 @@ import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Range;
 import io.driftwood.client.collections.Slice;
 import io.driftwood.client.typed.Fetch;
@@ -21,12 +22,17 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.Parallel;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that are timed. */
@@ -60,6 +66,18 @@ final class CallTable {
 
         Item value() {
             return new Item(key, 1);
+        }
+
+        Map<Long, Item> hundred() {
+            Map<Long, Item> entries = new HashMap<>();
+            for (long next = key; next < key + 100; next++)
+                entries.put(next % data.size, new Item(next % data.size, 1));
+            return entries;
+        }
+
+        void checkAll(Map<Long, Item> found) {
+            expect(Math.min(100, data.size), found.size());
+            found.forEach((asked, item) -> expect(asked, item.key()));
         }
 
         Item check(@Nullable Item found) {
@@ -208,9 +226,21 @@ final class CallTable {
     }
 
     private void maps() {
-        add("map get", u -> u.check(u.map().get(u.scope, u.key)));
+        add(
+                "map get",
+                u -> u.check(u.map().get(u.scope, u.key)),
+                u -> u.map().getAsync(u.scope, u.key).thenAccept(u::check));
         add("map containsKey", u -> expect(1, u.map().containsKey(u.scope, u.key) ? 1 : 0));
-        add("map put", u -> u.map().put(u.scope, u.key, u.value()));
+        add("map put", u -> u.map().put(u.scope, u.key, u.value()), u -> u.map().putAsync(u.scope, u.key, u.value()));
+        add(
+                "map getAll of 100",
+                u -> u.checkAll(u.map().getAll(u.scope, u.hundred().keySet())));
+        add("map putAll of 100", u -> u.map().putAll(u.scope, u.hundred()));
+        add(
+                "map 100 puts in a transaction",
+                u -> u.scope.update(
+                        tx -> u.hundred().forEach((key, value) -> u.map().put(tx, key, value))));
+        add("map putAll in a transaction", u -> u.scope.update(tx -> u.map().putAll(tx, u.hundred())));
         add("map putIfAbsent, remove", u -> {
             long key = -u.data.now();
             u.map().putIfAbsent(u.scope, key, new Item(key, 0));
@@ -283,6 +313,8 @@ final class CallTable {
                                     8, 8, number -> u.map().forEach(slices.get((int) number), action)));
                 },
                 _ -> {});
+        addLoad("map load", u -> HeapMap.create(u.data.schema, Long.class, Item.class));
+        addLoad("sorted load", u -> HeapSortedMap.create(u.data.schema, Long.class, Item.class));
         addPass("map size", u -> expect(u.data.size, u.map().size(u.scope)), _ -> {});
         addPass("sorted forEach", u -> visit(u, u.data.sorted.get()::forEach), _ -> {});
         addPass("list forEach", u -> visit(u, u.data.list.get()::forEach), _ -> {});
@@ -290,6 +322,22 @@ final class CallTable {
             try (var map = withIndex(u)) {
                 expect(u.data.size, map.find(u.scope, BY_LOT, Range.all()).count());
                 map.dropIndex(BY_LOT.toString());
+            }
+        });
+    }
+
+    private void addLoad(String name, Function<Use, HeapMap<Long, Item>> create) {
+        Queue<HeapMap<Long, Item>> loaded = new ArrayDeque<>();
+        Blocking load = u -> {
+            loaded.add(create.apply(u));
+            var entries = LongStream.range(0, u.data.size)
+                    .map(CallData::lotOf)
+                    .mapToObj(key -> Map.entry(key, new Item(key, 0)));
+            expect(u.data.size, loaded.element().load(entries, _ -> {}));
+        };
+        addPass(name, load, u -> {
+            try (var map = loaded.remove()) {
+                visit(u, map::forEach);
             }
         });
     }

@@ -309,15 +309,15 @@ public final class HeapList<T> implements AutoCloseable {
      * appends: see {@link #append}.
      */
     public long add(Context context, Handle<T> element) {
-        return addAtEnd(context, MapWriter.Value.at(Objects.requireNonNull(element)));
+        return addAtEnd(context, EntryWrite.Value.at(Objects.requireNonNull(element)));
     }
 
     /** The same, for a new object, which is made beside its page. */
     public long add(Context context, T element) {
-        return addAtEnd(context, MapWriter.Value.of(element));
+        return addAtEnd(context, EntryWrite.Value.of(element));
     }
 
-    private long addAtEnd(Context caller, MapWriter.Value<T> element) {
+    private long addAtEnd(Context caller, EntryWrite.Value<T> element) {
         Context context = Parts.forOneCall(caller);
         return opened.name.write(
                 context,
@@ -328,14 +328,14 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** As {@link #add}, but the index is chosen at the commit. So transactions that append don't conflict with each other. */
     public void append(Context context, Handle<T> element) {
-        appendAtEnd(context, MapWriter.Value.at(Objects.requireNonNull(element)));
+        appendAtEnd(context, EntryWrite.Value.at(Objects.requireNonNull(element)));
     }
 
     public void append(Context context, T element) {
-        appendAtEnd(context, MapWriter.Value.of(element));
+        appendAtEnd(context, EntryWrite.Value.of(element));
     }
 
-    private void appendAtEnd(Context context, MapWriter.Value<T> element) {
+    private void appendAtEnd(Context context, EntryWrite.Value<T> element) {
         if (!(context instanceof TypedTransaction tx)) {
             addAtEnd(context, element);
             return;

@@ -26,14 +26,19 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -50,7 +55,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * Each call takes a {@link Context}. In a scope, a call on one key is linearizable. In a transaction, every call is a part
- * of it, streams included. All of them block.
+ * of it, streams included. They block, but for those that give futures. Such a future completes on the client's loop, and a transaction's
+ * body must not end before it has.
  *
  * <p>A key is a {@code String}, a {@code byte[]}, a number, a boolean, a character, an enum, a {@code UUID}, an {@code Instant},
  * a {@code Duration}, a local date or time, or a record of those.
@@ -68,7 +74,9 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Class<V> type;
     private final ReadPath valuePath;
     private final Spread spread;
-    private final Reopening<Opened<V>> opened;
+    private final Pace blocking;
+    private final Pace async;
+    private final Reopening<OpenedMap<V>> opened;
 
     private final int keyAt;
     /** To be closed with it. They are held weakly, since it is not told of those that are closed first. */
@@ -90,20 +98,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         }
     }
 
-    /** All that holds handles. */
-    private record Opened<V>(
-            Scope kept, Ref header, BTree tree, Merger merger, Indexes<V> indexes, MapWriter<V> writer) {
-        void close() {
-            tree.close();
-            indexes.close();
-            kept.close();
-        }
-    }
-
     HeapMap(Schema schema, Locator where, Spread spread, Class<K> keyType, Class<V> type, List<Index<V, ?>> declared) {
         this.schema = schema;
         this.type = type;
         this.spread = spread;
+        blocking = new Pace(schema.heap(), true);
+        async = new Pace(schema.heap(), false);
         codec = KeyCodec.of(keyType);
         String values = ElementTypes.nameOf(type);
         valuePath = Fetch.<V>alone().path(type);
@@ -120,10 +120,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                     where.name(),
                     header,
                     (reader, found) -> open(reader, found, declaration, declared),
-                    Opened::close);
+                    OpenedMap::close);
             // Only here. A call that opens it again after an expiry must not build an index that was dropped since.
             try {
-                opened.get(scope).indexes.buildMissing(scope);
+                opened.get(scope).indexes().buildMissing(scope);
             } catch (RuntimeException e) {
                 opened.close();
                 throw e;
@@ -139,7 +139,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         if (enums.length > 0) Schema.declare(schema.heap(), enums);
     }
 
-    private Opened<V> open(TypedScope scope, Ref found, String declaration, List<Index<V, ?>> declared) {
+    private OpenedMap<V> open(TypedScope scope, Ref found, String declaration, List<Index<V, ?>> declared) {
         Scope kept = schema.heap().scope();
         Runnable undo = kept::close;
         try {
@@ -158,7 +158,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);
             Indexes<V> indexes = new Indexes<>(schema, kept, header, merger, type, declared);
-            Opened<V> parts = new Opened<>(kept, header, tree, merger, indexes, new MapWriter<>(merger, indexes, type));
+            OpenedMap<V> parts = new OpenedMap<>(kept, header, merger, indexes, type);
             undo = parts::close;
             tree.await(tree.readLevel(new Source(scope)));
             indexes.learn(view);
@@ -169,12 +169,29 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         }
     }
 
-    private @Nullable Handle<V> write(Context caller, K key, MapWriter.Condition condition, MapWriter.Value<V> value) {
+    private @Nullable Handle<V> write(
+            Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value) {
         Context context = Parts.forOneCall(caller);
-        Opened<V> parts = opened.get(context);
-        byte[] bytes = encode(parts.tree, key);
+        OpenedMap<V> parts = opened.get(context);
+        EntryWrite<V> write = new EntryWrite<>(encode(parts.tree(), key), condition, value, null);
+        blocking.checkMayBlock();
         return opened.name.<@Nullable Handle<V>>write(
-                context, under -> parts.writer.write(under, bytes, condition, value));
+                context, under -> blocking.result(parts.writer().write(blocking, under, write)));
+    }
+
+    private CompletableFuture<@Nullable Handle<V>> writeAsync(
+            Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value) {
+        Context context = Parts.forOneCall(caller);
+        return Pace.<@Nullable Handle<V>>promise(opened.<@Nullable Handle<V>>with(
+                context,
+                parts -> writeAsync(
+                        context, parts, new EntryWrite<>(encode(parts.tree(), key), condition, value, null))));
+    }
+
+    private CompletableFuture<@Nullable Handle<V>> writeAsync(
+            Context context, OpenedMap<V> parts, EntryWrite<V> write) {
+        return opened.name.<@Nullable Handle<V>>writeAsync(
+                context, under -> parts.writer().write(async, under, write));
     }
 
     /**
@@ -207,7 +224,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The map itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
     public final Ref ref() {
-        return opened.get(null).header;
+        return opened.get(null).header();
     }
 
     /** A copy of the key's value, or null if it has none. */
@@ -223,19 +240,51 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private @Nullable Snapshot<V> read(Context caller, K key, ReadPath path) {
         Context context = Parts.forOneCall(caller);
-        View value = lookUp(context, key, path).view();
-        if (value == null) return null;
-        // Between the two reads a transaction may have taken it out and changed it, which no reader of the key may see.
-        // Looking at the key again proves nothing, since it may have been put back (X8).
-        if (context instanceof TypedScope scope && value.mayHaveChangedSinceFound())
-            return scope.<@Nullable Snapshot<V>>transact(tx -> read(tx, key, path));
-        return context.snapshot(value, type);
+        OpenedMap<V> parts = opened.get(context);
+        byte[] bytes = encode(parts.tree(), key);
+        blocking.checkMayBlock();
+        return opened.name.<@Nullable Snapshot<V>>read(
+                context, () -> blocking.result(parts.reader().read(blocking, context, bytes, path)));
+    }
+
+    public final CompletableFuture<@Nullable V> getAsync(Context context, K key) {
+        return Pace.<@Nullable V>promise(readAsync(context, key, valuePath)
+                .<@Nullable V>thenApply(found -> found == null ? null : found.value()));
+    }
+
+    public final CompletableFuture<@Nullable Snapshot<V>> readAsync(Context context, K key, Fetch<V> fetch) {
+        return Pace.<@Nullable Snapshot<V>>promise(readAsync(context, key, fetch.path(type)));
+    }
+
+    private CompletableFuture<@Nullable Snapshot<V>> readAsync(Context caller, K key, ReadPath path) {
+        Context context = Parts.forOneCall(caller);
+        return opened.<@Nullable Snapshot<V>>with(
+                context,
+                parts -> opened.name.<@Nullable Snapshot<V>>readAsync(
+                        context, () -> parts.reader().read(async, context, encode(parts.tree(), key), path)));
+    }
+
+    /**
+     * Copies of the values of those keys that have one, in the keys' order. It asks for up to 2,048 at once, so they take about as long as
+     * one. In a scope each is of an instant of its own: use a transaction for a snapshot.
+     */
+    public final Map<K, V> getAll(Context context, Collection<? extends K> keys) {
+        return blocking.result(many(blocking, opened.get(context)).getAll(context, List.copyOf(keys), valuePath));
+    }
+
+    public final CompletableFuture<Map<K, V>> getAllAsync(Context context, Collection<? extends K> keys) {
+        List<K> asked = List.copyOf(keys);
+        return Pace.promise(opened.with(context, parts -> many(async, parts).getAll(context, asked, valuePath)));
+    }
+
+    private ManyKeys<K, V> many(Pace pace, OpenedMap<V> parts) {
+        if (pace.blocks()) pace.checkMayBlock();
+        return new ManyKeys<>(pace, parts, opened.name, key -> encode(parts.tree(), key));
     }
 
     /** The value's object, without reading it. */
     public final @Nullable Handle<V> handle(Context context, K key) {
-        return Handle.ofNullable(
-                type, lookUp(Parts.forOneCall(context), key, null).value());
+        return Handle.ofNullable(type, lookUp(Parts.forOneCall(context), key).value());
     }
 
     public final boolean containsKey(Context context, K key) {
@@ -249,15 +298,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return watch;
     }
 
-    private Lookup lookUp(Context context, K key, @Nullable ReadPath path) {
-        Opened<V> parts = opened.get(context);
-        byte[] bytes = encode(parts.tree, key);
-        return opened.name.read(
-                context,
-                () -> parts.tree.await(
-                        context instanceof TypedTransaction tx
-                                ? TreeChanges.of(parts.merger, tx).lookUp(bytes, path)
-                                : parts.tree.lookUp(new Source(context), bytes, path)));
+    private Lookup lookUp(Context context, K key) {
+        OpenedMap<V> parts = opened.get(context);
+        byte[] bytes = encode(parts.tree(), key);
+        return opened.name.read(context, () -> parts.tree().await(parts.reader().lookUp(context, bytes, null)));
     }
 
     /**
@@ -265,34 +309,75 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      * what a newer program had stored in that, and this program's record has no place for.
      */
     public final @Nullable Handle<V> put(Context context, K key, V value) {
-        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.of(value));
+        return write(context, key, EntryWrite.ALWAYS, EntryWrite.Value.of(value));
     }
 
     /** The same for an object that exists. If it is on another shard than the key, reading it takes a second request. */
     public final @Nullable Handle<V> put(Context context, K key, Handle<V> value) {
-        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return write(context, key, EntryWrite.ALWAYS, EntryWrite.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there, or null if this one went in. */
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, V value) {
-        return write(context, key, MapWriter.IF_ABSENT, MapWriter.Value.of(value));
+        return write(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.of(value));
     }
 
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, Handle<V> value) {
-        return write(context, key, MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return write(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there. */
     public final @Nullable Handle<V> remove(Context context, K key) {
-        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.at(null));
+        return write(context, key, EntryWrite.ALWAYS, EntryWrite.Value.at(null));
+    }
+
+    /** Leave any array or list in the value as it is until the future has completed. Calls in flight together take effect in any order. */
+    public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, V value) {
+        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.of(value));
+    }
+
+    public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, Handle<V> value) {
+        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.at(Objects.requireNonNull(value)));
+    }
+
+    public final CompletableFuture<@Nullable Handle<V>> putIfAbsentAsync(Context context, K key, V value) {
+        return writeAsync(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.of(value));
+    }
+
+    public final CompletableFuture<@Nullable Handle<V>> removeAsync(Context context, K key) {
+        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.at(null));
+    }
+
+    /**
+     * Puts many entries in about the time that one takes. In a transaction it changes nothing if it throws. In a scope each entry is a put
+     * of its own, so a failure after any has gone in is a {@link io.driftwood.client.PartlyDoneException}.
+     */
+    public final void putAll(Context context, Map<? extends K, ? extends V> entries) {
+        blocking.result(many(blocking, opened.get(context)).putAll(context, entries));
+    }
+
+    public final CompletableFuture<Void> putAllAsync(Context context, Map<? extends K, ? extends V> entries) {
+        Map<K, V> given = new LinkedHashMap<>(entries);
+        return Pace.promise(opened.with(context, parts -> many(async, parts).putAll(context, given)));
+    }
+
+    /**
+     * Puts any number of entries, many times as fast as other calls can, and returns how many. Of two with one key, the later wins.
+     * Others may use the map meanwhile, and see the entries come in no particular order. It takes up to a third of the Java heap. If it
+     * fails after any entry has gone in, that is a {@link io.driftwood.client.PartlyDoneException}: load them all again.
+     *
+     * @param progress is told now and then, on this thread, how many have been saved so far
+     */
+    public final long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress) {
+        return many(blocking, opened.get(null)).load(entries, progress);
     }
 
     /** Null, as either value, means that the key is absent. */
     public final boolean compareAndSet(
             Context context, K key, @Nullable Handle<V> expected, @Nullable Handle<V> value) {
-        MapWriter.Condition condition = new MapWriter.Condition(true, Handle.refOf(expected));
+        EntryWrite.Condition condition = new EntryWrite.Condition(true, Handle.refOf(expected));
         try {
-            return Objects.equals(write(context, key, condition, MapWriter.Value.at(value)), expected);
+            return Objects.equals(write(context, key, condition, EntryWrite.Value.at(value)), expected);
         } catch (OutcomeUnknownException e) {
             throw e.map(found -> Objects.equals(found, expected));
         }
@@ -317,7 +402,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     public final <F> boolean set(Context caller, K key, Field<V, F> field, @Nullable F value) {
         Context context = Parts.forOneCall(caller);
         if (context instanceof TypedScope scope && !field.readsBeforeSetting(value)) {
-            BTree tree = opened.get(scope).tree;
+            BTree tree = opened.get(scope).tree();
             byte[] bytes = encode(tree, key);
             Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
             try {
@@ -342,7 +427,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Source source = new Source(context);
         Supplier<Source> sources =
                 context instanceof TypedScope ? () -> scopeForPage(source.deadline(), Name.NONE) : () -> source;
-        Merger merger = opened.get(context).merger;
+        Merger merger = opened.get(context).merger();
         try (SideBySide scan = Parts.exclusively(
                 context,
                 () -> new SideBySide(
@@ -361,7 +446,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
-        return scan(opened.get(context).merger, context, bounds, valuePath).stream(item -> entry(item, 0));
+        return scan(opened.get(context).merger(), context, bounds, valuePath).stream(item -> entry(item, 0));
     }
 
     /** As {@link #stream}, without reading the values. */
@@ -372,7 +457,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
         try (TypedScope scope = schema.scope()) {
-            BTree tree = opened.get(scope).tree;
+            BTree tree = opened.get(scope).tree();
             try (SideBySide scan =
                     new SideBySide(tree, bounds -> visit(tree, scope.raw().deadline(), bounds))) {
                 scan.stream(item -> entry(item, 0)).forEach(action);
@@ -386,19 +471,19 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      */
     public final List<Slice> slices(int count) {
         try (TypedScope scope = schema.scope()) {
-            return opened.name.read(scope, () -> Slice.cut(opened.get(scope).tree, count));
+            return opened.name.read(scope, () -> Slice.cut(opened.get(scope).tree(), count));
         }
     }
 
     /** As {@link #stream(Context)}, for one slice. Its keys always come in the same order, so it can be {@link #after resumed}. */
     public final Stream<HeapEntry<K, V>> stream(Context context, Slice slice) {
-        return stream(context, slice.boundsIn(opened.get(context).tree));
+        return stream(context, slice.boundsIn(opened.get(context).tree()));
     }
 
     /** The same, for a slice of any size. */
     public final void forEach(Slice slice, Consumer<HeapEntry<K, V>> action) {
         try (TypedScope scope = schema.scope()) {
-            BTree tree = opened.get(scope).tree;
+            BTree tree = opened.get(scope).tree();
             try (Scan scan = visit(tree, scope.raw().deadline(), slice.boundsIn(tree))) {
                 scan.stream(item -> entry(item, 0)).forEach(action);
             }
@@ -407,7 +492,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** What is left of a slice once it has given this key, which need not be in the map any more. */
     public final Slice after(Slice slice, K key) {
-        BTree tree = opened.get(null).tree;
+        BTree tree = opened.get(null).tree();
         return slice.after(tree, encode(tree, key));
     }
 
@@ -418,22 +503,22 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        Opened<V> parts = opened.get(context);
+        OpenedMap<V> parts = opened.get(context);
         Scan.Bounds bounds = range.encode(index.codec);
         Scan scan = scan(ready(context, parts, index), context, bounds, valuePath);
         // Another program may have built it again, which this one finds out only by meeting the old one.
         if (scan.beginsAtDroppedLeaf()) scan = scan(ready(context, parts, index), context, bounds, valuePath);
         BTree searched = scan.tree;
         return scan.stream(
-                item -> Damage.isSuspect(parts.tree, item.source(), item.key(), item.value()), (item, isSuspect) -> {
-                    if (isSuspect) Damage.ruleOutInIndex(parts.tree, searched, item.source(), item.key());
+                item -> Damage.isSuspect(parts.tree(), item.source(), item.key(), item.value()), (item, isSuspect) -> {
+                    if (isSuspect) Damage.ruleOutInIndex(parts.tree(), searched, item.source(), item.key());
                     return entry(item, Index.inMapAt(item.key()));
                 });
     }
 
-    private Merger ready(Context context, Opened<V> parts, Index<V, ?> index) {
+    private Merger ready(Context context, OpenedMap<V> parts, Index<V, ?> index) {
         try {
-            return parts.indexes.ready(context, index);
+            return parts.indexes().ready(context, index);
         } catch (DeclarationException notThere) {
             // B9. That may be true only of a map that has been deleted.
             return opened.name.read(context, () -> {
@@ -445,10 +530,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
         try (TypedScope scope = schema.scope()) {
-            Opened<V> parts = opened.get(scope);
+            OpenedMap<V> parts = opened.get(scope);
             // Its steps have scopes of their own, and no guard. So a read comes first, whose reply tells of any recall.
-            opened.name.read(scope, () -> scope.raw().read(parts.header));
-            boolean wasThere = parts.indexes.drop(name);
+            opened.name.read(scope, () -> scope.raw().read(parts.header()));
+            boolean wasThere = parts.indexes().drop(name);
             Supplier<Boolean> confirmation = () -> opened.name.read(scope, () -> wasThere);
             return wasThere ? Parts.inSteps("the drop of index " + name, confirmation) : confirmation.get();
         }
@@ -461,7 +546,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private SideBySide scanAll(Context context, @Nullable ReadPath valuePath) {
-        Merger of = opened.get(context).merger;
+        Merger of = opened.get(context).merger();
         return Parts.exclusively(
                 context, () -> new SideBySide(of.tree, bounds -> scan(of, context, bounds, valuePath)));
     }

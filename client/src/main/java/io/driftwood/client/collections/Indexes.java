@@ -1,5 +1,7 @@
 package io.driftwood.client.collections;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.Lookup;
@@ -149,9 +151,15 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     private void reload(@Nullable Context caller) {
-        try (Scope scope = Parts.scopeFor(schema.heap(), caller)) {
-            learn(scope.read(header));
-        }
+        map.await(reloadAsync(caller));
+    }
+
+    private CompletableFuture<Void> reloadAsync(@Nullable Context caller) {
+        Scope scope = Parts.scopeFor(schema.heap(), caller);
+        return completedFuture(header)
+                .thenCompose(scope.async()::read)
+                .thenAccept(this::learn)
+                .whenComplete((done, failure) -> scope.close());
     }
 
     synchronized void learn(View header) {
@@ -225,12 +233,20 @@ final class Indexes<V> implements AutoCloseable {
         return found.merger;
     }
 
-    /** B5: those that a write to a leaf with this tag has to keep. */
-    List<Kept<V>> of(Context caller, long tag) {
-        List<Kept<V>> all = new ArrayList<>();
+    /** Reads the header again, unless it can keep every index whose bit is among these. */
+    CompletableFuture<Void> learnOf(Context caller, long tags) {
+        for (long bits = tags & ~droppedBits; bits != 0; bits &= bits - 1) {
+            int number = Long.numberOfTrailingZeros(bits);
+            if (number >= stored.size() || stored.get(number).index == null) return reloadAsync(caller);
+        }
+        return Pace.DONE;
+    }
+
+    /** B5: those that a write to a leaf with this tag has to keep. It must have {@link #learnOf learnt of} them. */
+    List<Kept<V>> of(long tag) {
+        List<Kept<V>> all = new ArrayList<>(0);
         for (long bits = tag & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
-            if (number >= stored.size() || stored.get(number).index == null) reload(caller);
             Stored<V> each = stored.get(number);
             if (each.merger == null || isDropped(each)) continue;
             Index<V, ?> index = each.index;
@@ -242,24 +258,41 @@ final class Indexes<V> implements AutoCloseable {
         return all;
     }
 
-    /** An entry of the map, before or after a write. Null for both if there is none. */
-    record Version<V>(@Nullable Ref ref, @Nullable V value) {}
-
-    /** A key that is to change in an index, once it has been looked up. */
-    private record Edit(
+    /** A key that is to change in an index, once it has been looked up. It is to lead to the entry's new value, or to go. */
+    record Edit(
             Kept<?> of,
             TreeChanges changes,
             byte[] key,
             CompletableFuture<Lookup> found,
             @Nullable Ref expected,
-            @Nullable Ref value) {}
+            boolean goes) {}
 
-    /** It changes nothing if it throws. */
-    void update(TypedTransaction tx, List<Kept<V>> indexes, byte[] key, Version<V> old, Version<V> next) {
-        checkSize(List.of(), countable(), next.value, key, 0);
+    /** Begins to look up the keys that must change for an entry to go from one value to another. */
+    List<Edit> plan(
+            TypedTransaction tx,
+            List<Kept<V>> indexes,
+            byte[] inMap,
+            @Nullable Ref oldRef,
+            @Nullable V old,
+            @Nullable V next) {
+        checkSize(List.of(), countable(), next, inMap, 0);
         List<Edit> edits = new ArrayList<>();
-        for (Kept<V> each : indexes) plan(tx, each, key, old, next, edits);
-        apply(tx, edits);
+        for (Kept<V> each : indexes) {
+            TreeChanges changes = TreeChanges.of(each.merger, tx);
+            NavigableSet<byte[]> before = each.index.treeKeys(old, inMap);
+            NavigableSet<byte[]> after = each.index.treeKeys(next, inMap);
+            NavigableSet<byte[]> both = new TreeSet<>(before);
+            both.addAll(after);
+            for (byte[] key : both)
+                edits.add(new Edit(
+                        each,
+                        changes,
+                        key,
+                        changes.lookUp(key, null),
+                        before.contains(key) ? oldRef : null,
+                        !after.contains(key)));
+        }
+        return edits;
     }
 
     /**
@@ -313,22 +346,16 @@ final class Indexes<V> implements AutoCloseable {
         return hasSplit;
     }
 
-    private void plan(
-            TypedTransaction tx, Kept<V> each, byte[] inMap, Version<V> old, Version<V> next, List<Edit> edits) {
-        TreeChanges changes = TreeChanges.of(each.merger, tx);
-        NavigableSet<byte[]> before = each.index.treeKeys(old.value, inMap);
-        NavigableSet<byte[]> after = each.index.treeKeys(next.value, inMap);
-        NavigableSet<byte[]> both = new TreeSet<>(before);
-        both.addAll(after);
-        for (byte[] key : both) {
-            Ref expected = before.contains(key) ? old.ref : null;
-            Ref value = after.contains(key) ? next.ref : null;
-            edits.add(new Edit(each, changes, key, changes.lookUp(key, null), expected, value));
-        }
+    /** Waits for the look-ups, leaves out the edits of an index that is being dropped, and checks that the rest are as expected. */
+    CompletableFuture<Void> verify(TypedTransaction tx, List<Edit> edits) {
+        if (edits.isEmpty()) return Pace.DONE;
+        return Parts.all(edits.stream().map(Edit::found))
+                .thenCompose(found ->
+                        edits.removeIf(edit -> edit.found.join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE)
+                .thenRun(() -> checkFound(edits));
     }
 
-    private void apply(TypedTransaction tx, List<Edit> edits) {
-        if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload(tx);
+    private void checkFound(List<Edit> edits) {
         for (Edit edit : edits) {
             if (edit.found.join().tag() == BUILDING
                     || Objects.equals(edit.found.join().value(), edit.expected)) continue;
@@ -338,11 +365,15 @@ final class Indexes<V> implements AutoCloseable {
                         + " open the map again to build it anew. If the function has been changed, use another name");
             throw new DeclarationException(what + "If that has been changed, drop the index, and use another name");
         }
+    }
+
+    void apply(TypedTransaction tx, List<Edit> edits, @Nullable Ref next) {
         for (Edit edit : edits) {
+            Ref value = edit.goes ? null : next;
             // B6. A build may have read the old value, and have yet to put its key in.
-            boolean needsTombstone = edit.value == null && edit.found.join().tag() == BUILDING;
+            boolean needsTombstone = value == null && edit.found.join().tag() == BUILDING;
             edit.changes.put(
-                    edit.key, needsTombstone ? tx.raw().keep(IndexBuild.tombstone(edit.of.merger.tree)) : edit.value);
+                    edit.key, needsTombstone ? tx.raw().keep(IndexBuild.tombstone(edit.of.merger.tree)) : value);
         }
     }
 

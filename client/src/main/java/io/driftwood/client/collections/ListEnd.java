@@ -58,7 +58,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     /** It goes by the end that this program last saw, so as a rule it is one request. */
-    long add(TypedScope scope, MapWriter.Value<T> element) {
+    long add(TypedScope scope, EntryWrite.Value<T> element) {
         for (boolean isFirstTry = true; ; isFirstTry = false) {
             long size = Math.max(pages.knownSize.get(), (long) pages.fullPages.get() * pages.pageSize);
             End end = new End((int) (size / pages.pageSize), (int) (size % pages.pageSize));
@@ -75,14 +75,14 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     /** It reads the end, since it gives the index. So it conflicts with other appends. */
-    long add(TypedTransaction tx, MapWriter.Value<T> element) {
+    long add(TypedTransaction tx, EntryWrite.Value<T> element) {
         End end = end(tx, committedEnd(tx));
         appendAt(tx, end, element);
         return indexOf(end);
     }
 
     /** It validates nothing, unless the transaction's own elements fill the page, and so decide where the next one begins. */
-    void append(TypedTransaction tx, MapWriter.Value<T> element) {
+    void append(TypedTransaction tx, EntryWrite.Value<T> element) {
         End seen = committedEnd(tx);
         int used = seen.used + appendedBy(tx).count;
         appendAt(tx, used < pages.pageSize ? new End(seen.page, used) : end(tx, seen), element);
@@ -92,7 +92,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
         return tx.raw().deferred(pages.header(), Appended.class, Appended::new);
     }
 
-    private long addAt(TypedScope scope, End end, MapWriter.Value<T> element) {
+    private long addAt(TypedScope scope, End end, EntryWrite.Value<T> element) {
         Ref page = pageAt(scope, end);
         Batch batch = scope.raw().batch();
         if (end.page == 0) batch.grow(page, pages.fieldsFor(0, end.used), 1, 0);
@@ -106,7 +106,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
         });
     }
 
-    private void appendAt(TypedTransaction caller, End end, MapWriter.Value<T> element) {
+    private void appendAt(TypedTransaction caller, End end, EntryWrite.Value<T> element) {
         Transaction tx = caller.raw();
         Ref page = pageAt(caller, end);
         T record = element.record();

@@ -30,6 +30,17 @@ record Name(@Nullable NamedRoot root) {
         return toCheck == null ? call.apply(context) : ((TypedScope) context).<T>writeUnder(toCheck, call);
     }
 
+    <T extends @Nullable Object> CompletableFuture<T> writeAsync(
+            Context context, Function<Context, CompletableFuture<T>> call) {
+        NamedRoot toCheck = toCheckIn(context);
+        return toCheck == null ? call.apply(context) : ((TypedScope) context).<T>writeUnderAsync(toCheck, call);
+    }
+
+    <T extends @Nullable Object> CompletableFuture<T> readAsync(Context context, Supplier<CompletableFuture<T>> call) {
+        joinIfTransaction(context);
+        return after(context, call.get());
+    }
+
     <T extends @Nullable Object> T read(Context context, Supplier<T> call) {
         NamedRoot toCheck = toCheckIn(context);
         if (toCheck == null) return call.get();

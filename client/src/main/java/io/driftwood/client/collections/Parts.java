@@ -74,11 +74,16 @@ final class Parts {
     static <T> T inSteps(String what, Supplier<T> steps) {
         try {
             return steps.get();
-        } catch (OutcomeUnknownException e) {
-            throw partlyDone(what, e);
         } catch (RuntimeException e) {
-            throw afterSomeEffect(what, e);
+            throw afterSteps(what, e);
         }
+    }
+
+    /** As {@link #afterSomeEffect}, for a call whose outcome is not that of its last write. */
+    static RuntimeException afterSteps(String what, RuntimeException failure) {
+        return failure instanceof OutcomeUnknownException unknown
+                ? partlyDone(what, unknown)
+                : afterSomeEffect(what, failure);
     }
 
     /** What a failure means to a caller for whom earlier writes have been made. */
@@ -102,12 +107,17 @@ final class Parts {
             commit.run();
             return result.get();
         } catch (OutcomeUnknownException e) {
-            CompletableFuture<?> outcome = e.outcome()
-                    .thenApply(done -> result.get())
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            cause(failure) instanceof ConflictException ? lostRace() : failure));
-            throw new OutcomeUnknownException(String.valueOf(e.getMessage()), outcome);
+            throw decideLate(e, result);
         }
+    }
+
+    static <T extends @Nullable Object> OutcomeUnknownException decideLate(
+            OutcomeUnknownException unknown, Supplier<T> result) {
+        CompletableFuture<?> outcome = unknown.outcome()
+                .thenApply(done -> result.get())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        cause(failure) instanceof ConflictException ? lostRace() : failure));
+        return new OutcomeUnknownException(String.valueOf(unknown.getMessage()), outcome);
     }
 
     /** Promise 6: the requests of a call on one key or element have one deadline between them, as those of a transaction have. */
@@ -142,7 +152,7 @@ final class Parts {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> futures) {
+    static <T extends @Nullable Object> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> futures) {
         List<CompletableFuture<T>> started = futures.toList();
         return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
                 .thenApply(done -> started.stream().map(CompletableFuture::join).toList());

@@ -7,8 +7,10 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ final class Reopening<T> {
     private final BiFunction<TypedScope, Ref, T> open;
     private final Consumer<T> close;
     private volatile Held<T> held;
+    private @Nullable CompletableFuture<T> apart;
     private boolean closed;
 
     private record Held<T>(int rejoins, T parts) {}
@@ -45,6 +48,19 @@ final class Reopening<T> {
         Held<T> now = held;
         NamedRoot root = name.root();
         return root == null || now.rejoins == heap.rejoins() ? now.parts : reopen(root, caller);
+    }
+
+    /** For a call that gives a future. To open it again blocks, so if the caller is the client's loop, a thread is started for that. */
+    <R extends @Nullable Object> CompletableFuture<R> with(Context caller, Function<T, CompletableFuture<R>> call) {
+        if (held.rejoins == heap.rejoins() || name.root() == null) return call.apply(held.parts);
+        return heap.mayBlock() ? call.apply(get(caller)) : reopenApart().thenCompose(call);
+    }
+
+    private synchronized CompletableFuture<T> reopenApart() {
+        if (apart == null || apart.isDone())
+            apart = CompletableFuture.supplyAsync(
+                    () -> get(null), task -> new Thread(task, "driftwood-reopen").start());
+        return apart;
     }
 
     /** Callers open it side by side, so that each waits only for its own deadline. The first to finish is kept. */

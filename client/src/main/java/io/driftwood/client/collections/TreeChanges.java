@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TreeChanges implements Deferred {
     /** A shard rewrites a node for each entry that comes or goes, so more than this are sent as a new image. */
-    private static final int MAX_SINGLE_WRITES = 8;
+    static final int MAX_SINGLE_WRITES = 8;
 
     /** An attempt that has met more full leaves than this is not after the end of anything, and splits them itself. */
     private static final int MAX_SPLITS_APART = 2;
@@ -57,10 +56,12 @@ final class TreeChanges implements Deferred {
     private final Merger merger;
     private final Transaction tx;
     private final Source source;
-    private final NavigableMap<byte[], Change> known = new ConcurrentSkipListMap<>(Keys.ORDER);
+    private final KeyTable<Change> known = new KeyTable<>();
     private final Queue<byte[]> emptied = new ConcurrentLinkedQueue<>();
     private final Set<Ref> justSplit = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasPut;
     private volatile boolean splitsOnlyToInsert;
+    private volatile boolean keepsLeavesWithValues;
 
     /** @param found what the tree has, which is validated */
     record Change(byte[] key, Lookup found, @Nullable Ref value) {
@@ -112,8 +113,37 @@ final class TreeChanges implements Deferred {
         return known.containsKey(key);
     }
 
+    /** Looks up keys, which are in order, in a leaf that the attempt has read whole. Returns how many of them it covers. */
+    int lookUpIn(TreeNode leaf, List<byte[]> keys) {
+        Lookup absent = new Lookup(leaf.ref(), leaf.tag(), leaf.size(), null, null);
+        List<Entry> entries = leaf.entries();
+        int count = 0;
+        for (int at = 0; count < keys.size() && leaf.covers(keys.get(count)); count++) {
+            byte[] key = keys.get(count);
+            while (at < entries.size() && Keys.isBelow(entries.get(at).key(), key)) at++;
+            Ref value = at < entries.size() && Arrays.equals(entries.get(at).key(), key)
+                    ? entries.get(at).value()
+                    : null;
+            Lookup found =
+                    value == null ? absent : new Lookup(absent.table(), absent.tag(), absent.entries(), value, null);
+            known.putIfAbsent(key, new Change(key, found, value));
+        }
+        return count;
+    }
+
+    /** Whether a key still has the value that its look-up gave, or the attempt has changed it since. */
+    boolean has(byte[] key, @Nullable Ref value) {
+        return !hasPut || Objects.equals(Objects.requireNonNull(known.get(key)).value, value);
+    }
+
+    /** For a load, which has spread the leaves beforehand: the pieces of those that it fills stay on their shards. */
+    void keepLeavesWithValues() {
+        keepsLeavesWithValues = true;
+    }
+
     /** The key must have been looked up. Null removes it. */
     void put(byte[] key, @Nullable Ref value) {
+        hasPut = true;
         known.put(key, new Change(key, Objects.requireNonNull(known.get(key)).found, value));
     }
 
@@ -129,9 +159,9 @@ final class TreeChanges implements Deferred {
     /** A copy, or a body that moved each entry ahead of its own stream would meet it again (the Halloween problem). */
     NavigableMap<byte[], Change> madeSoFar(Scan.Bounds bounds) {
         NavigableMap<byte[], Change> made = new TreeMap<>(Keys.ORDER);
-        if (!Keys.isBelow(bounds.from(), bounds.to())) return made;
-        for (Change change : known.subMap(bounds.from(), bounds.to()).values())
-            if (change.isChange()) made.put(change.key, change);
+        for (Change change : known.values())
+            if (change.isChange() && !Keys.isBelow(change.key, bounds.from()) && Keys.isBelow(change.key, bounds.to()))
+                made.put(change.key, change);
         return made;
     }
 
@@ -166,11 +196,13 @@ final class TreeChanges implements Deferred {
         return known.values().stream().filter(Change::isChange).toList();
     }
 
+    /** Each node's are in the order of their keys. */
     private static Map<Ref, List<Change>> byNode(List<Change> changes) {
         Map<Ref, List<Change>> byNode = new LinkedHashMap<>();
         for (Change change : changes)
             byNode.computeIfAbsent(change.found.table(), node -> new ArrayList<>())
                     .add(change);
+        for (List<Change> ofNode : byNode.values()) ofNode.sort(Comparator.comparing(Change::key, Keys.ORDER));
         return byNode;
     }
 
@@ -257,16 +289,20 @@ final class TreeChanges implements Deferred {
     }
 
     private List<Entry> rewrite(TreeNode node, List<Change> changes, boolean grows) {
-        TreeMap<byte[], Entry> merged = new TreeMap<>(Keys.ORDER);
-        for (Entry entry : node.entries()) merged.put(entry.key(), entry);
-        boolean isAppend = tree.spread == Spread.IN_RUNS && !merged.isEmpty();
+        List<Entry> old = node.entries();
+        List<Entry> merged = new ArrayList<>(old.size() + changes.size());
+        int next = 0;
         for (Change change : changes) {
             if (!node.covers(change.key)) throw new ConflictException("a node was split since a key was looked up");
-            isAppend = isAppend && Keys.isBelow(node.key(node.size() - 1), change.key);
-            if (change.value == null) merged.remove(change.key);
-            else merged.put(change.key, new Entry(change.key, change.value));
+            while (next < old.size() && Keys.isBelow(old.get(next).key(), change.key)) merged.add(old.get(next++));
+            if (next < old.size() && Arrays.equals(old.get(next).key(), change.key)) next++;
+            if (change.value != null) merged.add(new Entry(change.key, change.value));
         }
-        return replace(node, List.copyOf(merged.values()), isAppend, grows);
+        merged.addAll(old.subList(next, old.size()));
+        boolean isAppend = tree.spread == Spread.IN_RUNS
+                && !old.isEmpty()
+                && Keys.isBelow(node.key(node.size() - 1), changes.get(0).key);
+        return replace(node, merged, isAppend, grows);
     }
 
     /** Splits a full leaf that a key is about to go to. The attempt must change nothing else in the tree. */
@@ -301,14 +337,7 @@ final class TreeChanges implements Deferred {
 
     /** Splits a leaf at these keys, which are in order and inside its fences. The attempt must change nothing else in the tree. */
     CompletableFuture<Void> cut(TreeNode leaf, List<byte[]> fences) {
-        List<Piece> pieces = new ArrayList<>();
-        for (int i = 0; i <= fences.size(); i++) {
-            byte[] low = i == 0 ? leaf.low() : fences.get(i - 1);
-            byte[] high = i == fences.size() ? leaf.high() : fences.get(i);
-            List<Entry> entries = leaf.entries();
-            entries.removeIf(entry -> Keys.isBelow(entry.key(), low) || !Keys.isBelow(entry.key(), high));
-            pieces.add(new Piece(low, entries, high, leaf.tag()));
-        }
+        List<Piece> pieces = new Piece(leaf.low(), leaf.entries(), leaf.high(), leaf.tag()).cutAt(fences);
         if (leaf.ref().equals(tree.root)) {
             growRoot(pieces);
             return completedFuture(null);
@@ -334,9 +363,10 @@ final class TreeChanges implements Deferred {
             // What has overfilled the last leaf has its values here, so only the new last leaf goes elsewhere.
             boolean staysWithValues =
                     isAppend && pieces.size() <= MAX_PIECES_OF_OVERFILL && piece != pieces.get(pieces.size() - 1);
-            Place place = middle[0] > 0 || staysWithValues
+            Place place = middle[0] > 0 || staysWithValues || keepsLeavesWithValues
                     ? Place.near(sibling)
-                    : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend || tree.isSmall());
+                    : tree.spread.place(
+                            tree.schema.heap(), tree.root, sibling, piece.low, middle, isAppend || tree.isSmall());
             links.add(new Entry(Keys.raised(piece.low), tx.create(place, piece.draft(tree.type))));
         }
         return links;
@@ -346,6 +376,18 @@ final class TreeChanges implements Deferred {
     private record Piece(byte[] low, List<Entry> entries, byte[] high, long tag) {
         Draft draft(int type) {
             return TreeNode.draft(type, tag, low, entries, high);
+        }
+
+        List<Piece> cutAt(List<byte[]> fences) {
+            List<Piece> pieces = new ArrayList<>();
+            for (int i = 0, start = 0; i <= fences.size(); i++) {
+                byte[] to = i == fences.size() ? high : fences.get(i);
+                int end = i == fences.size() ? entries.size() : start;
+                while (end < entries.size() && Keys.isBelow(entries.get(end).key(), to)) end++;
+                pieces.add(new Piece(i == 0 ? low : fences.get(i - 1), entries.subList(start, end), to, tag));
+                start = end;
+            }
+            return pieces;
         }
 
         List<Piece> cut(boolean isAppend) {

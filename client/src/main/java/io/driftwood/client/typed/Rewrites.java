@@ -118,42 +118,40 @@ final class Rewrites implements Deferred {
         });
     }
 
-    /** The fields of an object that is to take another's place, or null if there is nothing to keep. Only otherwise does it block. */
-    @Nullable
-    Draft replacing(View read, Object value, Driftwood heap) {
-        View old = isWaitingFor(read.ref()) ? afterMerges(read.ref()) : read;
+    /** The fields of an object that is to take another's place, or null at once if there is nothing to keep. */
+    CompletableFuture<@Nullable Draft> replacing(View read, Object value, Driftwood heap) {
+        if (!isWaitingFor(read.ref())) return over(read, value, heap);
+        return flush().thenCompose(merged -> tx.recall(read.ref()))
+                .<@Nullable Draft>thenCompose(old -> over(old, value, heap));
+    }
+
+    private CompletableFuture<@Nullable Draft> over(View old, Object value, Driftwood heap) {
         RecordLayout layout = RecordLayout.of(value.getClass());
         RecordLayout oldLayout = layouts.apply(old);
         boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
         Structure.Nulls nulls = oldLayout == layout ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
-        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old, nulls))) return null;
+        if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old, nulls))) return completedFuture(null);
         if (oldLayout != layout)
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
 
         Draft draft = layout.draftOver(old, value, heap);
+        CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
         for (Slot slot : layout.mergedSlots) {
-            Object stored = await(storedIn(old, slot));
-            if (stored == null) continue;
-            Object merged = slot.merge(stored, layout.plainOf(slot, value));
-            slot.storePlain(merged, new RecordLayout.DraftSink(draft));
+            // This runs the application's code, so it does not wait to be run on the loop.
+            Object written = layout.plainOf(slot, value);
+            merged = merged.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (same, stored) -> {
+                if (stored != null) slot.storePlain(slot.merge(stored, written), new RecordLayout.DraftSink(draft));
+                return draft;
+            });
         }
-        return draft;
+        return merged;
     }
 
     private boolean isWaitingFor(Ref object) {
         synchronized (tx) {
             return waiting.keySet().stream().anyMatch(target -> target.object.equals(object));
         }
-    }
-
-    private View afterMerges(Ref object) {
-        await(flush());
-        return await(tx.recall(object));
-    }
-
-    private <T extends @Nullable Object> T await(CompletableFuture<T> future) {
-        return future.isDone() && !future.isCompletedExceptionally() ? future.join() : tx.await(future);
     }
 
     /** A record's fields, as writes of a transaction. */

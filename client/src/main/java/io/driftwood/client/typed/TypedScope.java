@@ -49,7 +49,7 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     public <T extends @Nullable Object> CompletableFuture<T> writeUnderAsync(
-            NamedRoot root, Function<TypedScope, CompletableFuture<T>> write) {
+            NamedRoot root, Function<? super TypedScope, CompletableFuture<T>> write) {
         return scope.<T>writeUnderAsync(root, under -> write.apply(new TypedScope(schema, under)));
     }
 
@@ -117,6 +117,7 @@ public final class TypedScope implements Context, AutoCloseable {
         return schema.snapshot(Handle.of(type, view.ref()), view, await(listsOf(view)));
     }
 
+    @Override
     public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
         return schema.listsAsync(view, scope.async()::read)
                 .thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));

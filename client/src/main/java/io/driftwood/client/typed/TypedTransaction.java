@@ -87,6 +87,11 @@ public final class TypedTransaction implements Context {
         return decode(view, type, isReady ? missed.join() : tx.await(missed));
     }
 
+    @Override
+    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
+        return schema.listsAsync(view, tx::readAsync).thenApply(missed -> decode(view, type, missed));
+    }
+
     /** Reads what a field of an untyped table points to, or gives null. Only that field has to stay as it is. */
     public <T> CompletableFuture<@Nullable Snapshot<T>> followAsync(
             Ref table, int field, Class<T> type, Fetch<T> fetch) {
@@ -133,8 +138,18 @@ public final class TypedTransaction implements Context {
 
     /** For collections: the same, as the untyped calls take it, for an object that this transaction has read. */
     public Draft encodeInPlaceOf(View old, Object value) {
-        Draft merged = rewrites().replacing(old, value, schema.heap());
-        return merged != null ? merged : schema.encode(value);
+        CompletableFuture<Draft> draft = replacing(old, value);
+        return draft.isDone() && !draft.isCompletedExceptionally() ? draft.join() : tx.await(draft);
+    }
+
+    public CompletableFuture<Draft> encodeInPlaceOfAsync(View old, Object value) {
+        return schema.withTypes(CompletableFuture.completedFuture(old)).thenCompose(known -> replacing(known, value));
+    }
+
+    private CompletableFuture<Draft> replacing(View old, Object value) {
+        return rewrites()
+                .replacing(old, value, schema.heap())
+                .thenApply(merged -> merged != null ? merged : schema.encode(value));
     }
 
     private Rewrites rewrites() {

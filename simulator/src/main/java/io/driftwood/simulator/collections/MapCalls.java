@@ -6,7 +6,13 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.simulator.collections.Versions.Form;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on single keys of a map, each with what it means in the model. */
@@ -26,7 +32,49 @@ final class MapCalls<V extends Record> {
     }
 
     void get(long key) {
-        turn.saw(open.spot(key), form, map.get(turn.context, key));
+        turn.saw(
+                open.spot(key),
+                form,
+                this.<@Nullable V>either(() -> map.get(turn.context, key), () -> map.getAsync(turn.context, key)));
+    }
+
+    /** Makes a call that blocks, or now and then the same by its future. */
+    private <T extends @Nullable Object> T either(Supplier<T> blocking, Supplier<CompletableFuture<T>> future) {
+        return turn.<T>ask(turn.random.chance(30) ? () -> turn.schema.heap().await(future.get()) : blocking);
+    }
+
+    void getAll(long from, long to) {
+        List<Long> keys = LongStream.range(from, to).boxed().toList();
+        Map<Long, V> found = either(() -> map.getAll(turn.context, keys), () -> map.getAllAsync(turn.context, keys));
+        for (long key : keys)
+            turn.scanned(
+                    open.spot(key) + " is " + found.get(key), open.spot(key).holds(form, found.get(key)));
+    }
+
+    /** Only for a transaction, as the next is. */
+    void putAll(long from, long to) {
+        Map<Long, V> entries = new TreeMap<>();
+        for (long key = from; key < to; key++) entries.put(key, turn.newValue(form, 0));
+        if (turn.random.chance(30)) turn.schema.heap().await(map.putAllAsync(turn.context, entries));
+        else map.putAll(turn.context, entries);
+        entries.forEach((key, value) -> turn.intend(
+                open.spot(key) + " := " + value, cells -> open.spot(key).replace(cells, form, value)));
+    }
+
+    /** Both are in flight together, and just one may find the key absent. */
+    void putTwiceAtOnce(long key) {
+        Spot spot = open.spot(key);
+        List<V> values = List.of(turn.newValue(form, 0), turn.newValue(form, 0));
+        var puts = values.stream()
+                .map(value -> map.putIfAbsentAsync(turn.context, key, value))
+                .toList();
+        List<V> winners = IntStream.range(0, 2)
+                .filter(i -> turn.schema.heap().await(puts.get(i)) == null)
+                .mapToObj(values::get)
+                .toList();
+        turn.require(winners.size() < 2, "only one of two puts finds " + spot + " absent");
+        sawPresence(spot, winners.isEmpty());
+        for (V value : winners) turn.intend(spot + " := " + value, cells -> spot.replace(cells, form, value));
     }
 
     void containsKey(long key) {
@@ -41,7 +89,11 @@ final class MapCalls<V extends Record> {
         Spot spot = open.spot(key);
         V value = turn.newValue(form, PERMIT_PERCENT);
         turn.intend(spot + " := " + value, cells -> spot.replace(cells, form, value));
-        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.put(turn.context, key, value)));
+        turn.displaced(
+                spot,
+                form,
+                this.<@Nullable Handle<V>>either(
+                        () -> map.put(turn.context, key, value), () -> map.putAsync(turn.context, key, value)));
     }
 
     /** The object may be on any shard, so that reading it takes a second request. */
@@ -50,13 +102,21 @@ final class MapCalls<V extends Record> {
         V value = turn.newValue(form, PERMIT_PERCENT);
         Handle<V> object = turn.make(form.type(), value);
         turn.intend(spot + " -> " + value, cells -> spot.relink(cells, form, value));
-        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.put(turn.context, key, object)));
+        turn.displaced(
+                spot,
+                form,
+                this.<@Nullable Handle<V>>either(
+                        () -> map.put(turn.context, key, object), () -> map.putAsync(turn.context, key, object)));
     }
 
     void remove(long key) {
         Spot spot = open.spot(key);
         turn.intend("remove " + spot, cells -> spot.replace(cells, form, null));
-        turn.displaced(spot, form, turn.<@Nullable Handle<V>>ask(() -> map.remove(turn.context, key)));
+        turn.displaced(
+                spot,
+                form,
+                this.<@Nullable Handle<V>>either(
+                        () -> map.remove(turn.context, key), () -> map.removeAsync(turn.context, key)));
     }
 
     void putIfAbsent(long key) {

@@ -26,6 +26,9 @@ final class MapGame<V extends Record> implements Game {
         MOVE(4),
         MIGRATE(2),
         FILL(8),
+        GET_ALL(3),
+        PUT_ALL(4),
+        PUT_TWICE(3),
         CLEAR(3),
         SCAN(6),
         SIZE(1),
@@ -136,6 +139,9 @@ final class MapGame<V extends Record> implements Game {
             case MOVE -> turn.transact(() -> calls.move(key, key(turn.random)));
             case MIGRATE -> calls.migrate(key);
             case FILL -> turn.transact(() -> calls.fill(from, to));
+            case GET_ALL -> calls.getAll(from, to);
+            case PUT_ALL -> turn.transact(() -> calls.putAll(from, to));
+            case PUT_TWICE -> turn.transact(() -> calls.putTwiceAtOnce(key));
             case CLEAR ->
                 turn.transact(() -> calls.clear(plan.isSorted() ? scans.range(from / 2, to, 99) : scans.all()));
             case SCAN -> {

@@ -1,0 +1,187 @@
+package io.driftwood.client.collections;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.FreedException;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes entries of a map, and its indexes, in a transaction. Each step is taken for all the keys side by side, so many take as many
+ * rounds of requests as one.
+ *
+ * <ol>
+ *   <li>Look the keys up, with their values if those will be needed.
+ *   <li>Learn of any index that their leaves are in (B5).
+ *   <li>Read what has not come with them: an old value, of which the new one keeps what this program does not know, and any object that is
+ *       to be indexed.
+ *   <li>Look up the keys that are to change in the indexes, and check that those have what they should.
+ *   <li>Make the changes. This reads nothing, and the earlier steps change nothing, so a call that fails has no effect.
+ * </ol>
+ */
+final class EntryWrites<V> {
+    private final Merger merger;
+    private final BTree tree;
+    private final Indexes<V> indexes;
+    private final Class<V> type;
+    private final ReadPath valuePath;
+
+    EntryWrites(Merger merger, Indexes<V> indexes, Class<V> type) {
+        this.merger = merger;
+        this.tree = merger.tree;
+        this.indexes = indexes;
+        this.type = type;
+        this.valuePath = Fetch.<V>alone().path(type);
+    }
+
+    /** The keys must differ. It gives what the first had, whether or not its condition held. */
+    CompletableFuture<@Nullable Handle<V>> make(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
+        // A caller that blocks keeps the body's other threads out throughout, and so never has to start again.
+        if (!pace.blocks()) return new Call(pace, tx, writes).run();
+        return completedFuture(
+                tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes).run())));
+    }
+
+    private final class Call {
+        private final Pace pace;
+        private final TypedTransaction tx;
+        private final TreeChanges changes;
+        private final List<EntryWrite<V>> writes;
+        private final List<Key> keys = new ArrayList<>();
+        private final List<Key> changing = new ArrayList<>();
+
+        Call(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
+            this.pace = pace;
+            this.tx = tx;
+            this.writes = writes;
+            changes = TreeChanges.of(merger, tx);
+        }
+
+        CompletableFuture<@Nullable Handle<V>> run() {
+            return pace.after(Parts.all(writes.stream().map(this::lookUp)))
+                    .thenCompose(this::learnIndexes)
+                    .thenCompose(done -> pace.afterEach(changing, Key::readValues))
+                    .thenCompose(done -> pace.afterEach(changing, Key::encode))
+                    .thenCompose(done -> pace.afterEach(changing, Key::planIndexes))
+                    .thenCompose(done -> pace.afterEach(changing, key -> indexes.verify(tx, key.edits)))
+                    .<@Nullable Handle<V>>thenCompose(done -> tx.raw().exclusively(this::apply)
+                            ? completedFuture(
+                                    Handle.ofNullable(type, keys.get(0).found.value()))
+                            : new Call(pace, tx, writes).run());
+        }
+
+        private CompletableFuture<Lookup> lookUp(EntryWrite<V> write) {
+            // After a loss the old value may be gone, which must not stop the write that mends the key.
+            boolean needsValue = !indexes.areNone()
+                    || (write.replaces()
+                            && !changes.hasLookedUp(write.key())
+                            && !tree.schema.heap().hasHadLoss());
+            return changes.lookUp(write.key(), needsValue ? valuePath : null);
+        }
+
+        private CompletableFuture<Void> learnIndexes(List<Lookup> found) {
+            long tags = 0;
+            for (int i = 0; i < writes.size(); i++) {
+                Key key = new Key(writes.get(i), found.get(i));
+                keys.add(key);
+                if (!key.write.condition().holdsFor(key.found)) continue;
+                changing.add(key);
+                tags |= key.found.tag();
+            }
+            return pace.after(indexes.learnOf(tx, tags));
+        }
+
+        /** False if another call of the body, which was in flight with this one, has changed one of its keys. */
+        private boolean apply() {
+            for (Key key : keys) if (!changes.has(key.write.key(), key.found.value())) return false;
+            for (Key key : changing) key.makeValue();
+            for (Key key : changing) {
+                indexes.apply(tx, key.edits, key.next);
+                changes.put(key.write.key(), key.next);
+            }
+            return true;
+        }
+
+        /** One write, and what the steps have found for it so far. */
+        private final class Key {
+            final EntryWrite<V> write;
+            final Lookup found;
+            List<Indexes.Edit> edits = List.of();
+
+            @Nullable
+            Ref next;
+
+            private List<Indexes.Kept<V>> kept = List.of();
+            private @Nullable View oldView;
+            private @Nullable View nextView;
+            private @Nullable Draft draft;
+
+            Key(EntryWrite<V> write, Lookup found) {
+                this.write = write;
+                this.found = found;
+                oldView = found.view();
+            }
+
+            CompletableFuture<?> readValues() {
+                kept = indexes.of(found.tag());
+                Handle<V> given = write.value().handle();
+                if (given == null || kept.isEmpty()) return readOld();
+                return CompletableFuture.allOf(
+                        readOld(), tx.raw().readAsync(given.ref(), valuePath).thenAccept(view -> nextView = view));
+            }
+
+            private CompletableFuture<?> readOld() {
+                Ref old = found.value();
+                if (old == null || oldView != null || (write.value().record() == null && kept.isEmpty()))
+                    return Pace.DONE;
+                CompletableFuture<Void> read = tx.raw().recall(old).thenAccept(view -> oldView = view);
+                if (!kept.isEmpty() || !tree.schema.heap().hasHadLoss()) return read;
+                return read.exceptionallyCompose(
+                        lost -> Parts.cause(lost) instanceof FreedException ? Pace.DONE : read);
+            }
+
+            CompletableFuture<?> encode() {
+                V record = write.value().record();
+                if (record == null) return Pace.DONE;
+                if (oldView != null)
+                    return tx.encodeInPlaceOfAsync(oldView, record).thenAccept(made -> draft = made);
+                draft = write.encoded() != null ? write.encoded() : tree.schema.encode(record);
+                return Pace.DONE;
+            }
+
+            CompletableFuture<?> planIndexes() {
+                if (kept.isEmpty()) return Pace.DONE;
+                return decode(oldView, null)
+                        .thenAcceptBoth(
+                                decode(nextView, write.value().record()),
+                                (before, after) ->
+                                        edits = indexes.plan(tx, kept, write.key(), found.value(), before, after));
+            }
+
+            private CompletableFuture<@Nullable V> decode(@Nullable View view, @Nullable V otherwise) {
+                return view == null
+                        ? completedFuture(otherwise)
+                        : pace.snapshot(tx, view, type).<@Nullable V>thenApply(Snapshot::value);
+            }
+
+            void makeValue() {
+                Handle<V> given = write.value().handle();
+                if (draft != null) next = tx.raw().create(Place.near(found.table()), draft);
+                // A later call may give it back.
+                else if (given != null) next = tx.raw().keep(given.ref());
+            }
+        }
+    }
+}

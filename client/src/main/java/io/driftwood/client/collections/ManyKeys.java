@@ -1,0 +1,108 @@
+package io.driftwood.client.collections;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedTransaction;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One call on many keys of a map. In a scope it goes through them a round at a time, so that it never fills the client's queues. */
+record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]> encoder) {
+    private static final int MAX_ROUND_KEYS = 2048;
+
+    CompletableFuture<Map<K, V>> getAll(Context caller, List<K> keys, ReadPath path) {
+        Map<K, V> found = new LinkedHashMap<>();
+        return inRounds(keys.stream().map(encoder).toList(), (round, first) -> {
+                    Context context = Parts.forOneCall(caller);
+                    return pace.after(name.readAsync(context, () -> map.reader().readAll(pace, context, round, path)))
+                            .thenAccept(values -> {
+                                for (int i = 0; i < values.size(); i++) {
+                                    Snapshot<V> value = values.get(i);
+                                    if (value != null) found.put(keys.get(first + i), value.value());
+                                }
+                            });
+                })
+                .thenApply(done -> found);
+    }
+
+    CompletableFuture<Void> putAll(Context caller, Map<? extends K, ? extends V> entries) {
+        // Keys that Java tells apart may be one key here, as 1.0 and 1.00 are.
+        Map<byte[], EntryWrite<V>> byKey = new TreeMap<>(Keys.ORDER);
+        for (Map.Entry<? extends K, ? extends V> entry : entries.entrySet()) {
+            EntryWrite<V> write = toPut(entry);
+            byKey.put(write.key(), write);
+        }
+        List<EntryWrite<V>> writes = List.copyOf(byKey.values());
+        name.joinIfTransaction(caller);
+        if (caller instanceof TypedTransaction tx && !writes.isEmpty())
+            return map.writer().inTransaction.make(pace, tx, writes).thenRun(() -> {});
+        return inRounds(writes, (round, first) -> {
+            Context context = Parts.forOneCall(caller);
+            return pace.after(
+                    outcomeOf(round.stream().map(write -> put(context, write)).toList(), first > 0));
+        });
+    }
+
+    long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress) {
+        return new MapLoader<>(map, name, progress).load(entries.map(this::toPut));
+    }
+
+    /** It is encoded now, so that a bad entry is found before any is written. */
+    private EntryWrite<V> toPut(Map.Entry<? extends K, ? extends V> entry) {
+        EntryWrite.Value<V> value = EntryWrite.Value.of(entry.getValue());
+        Draft encoded = map.tree().schema.encode(value.requireRecord());
+        return new EntryWrite<>(encoder.apply(entry.getKey()), EntryWrite.ALWAYS, value, encoded);
+    }
+
+    /** It throws nothing, since other puts may be on their way already. */
+    private CompletableFuture<?> put(Context context, EntryWrite<V> write) {
+        Pace sideBySide = new Pace(pace.heap(), false);
+        return Pace.DONE.<@Nullable Handle<V>>thenCompose(now -> name.<@Nullable Handle<V>>writeAsync(
+                context, under -> map.writer().write(sideBySide, under, write)));
+    }
+
+    /** @param round is given its items, and the place of the first of them */
+    private static <T> CompletableFuture<Void> inRounds(
+            List<T> items, BiFunction<List<T>, Integer, CompletableFuture<Void>> round) {
+        CompletableFuture<Void> earlier = Pace.DONE;
+        for (int next = 0; next < items.size(); next += MAX_ROUND_KEYS) {
+            int first = next;
+            earlier = earlier.thenCompose(done ->
+                    round.apply(items.subList(first, Math.min(items.size(), first + MAX_ROUND_KEYS)), first));
+        }
+        return earlier;
+    }
+
+    /** Ends when all the writes have, which each take effect by themselves. It says that nothing has happened only if that is so. */
+    private static CompletableFuture<Void> outcomeOf(
+            List<? extends CompletableFuture<?>> writes, boolean followsOthers) {
+        return CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)).exceptionallyCompose(wrapped -> {
+            Throwable failure = Parts.cause(wrapped);
+            boolean hasHadEffect = followsOthers || writes.stream().anyMatch(ManyKeys::mayHaveTakenEffect);
+            return failedFuture(
+                    hasHadEffect && failure instanceof RuntimeException unchecked
+                            ? Parts.afterSteps("putAll", unchecked)
+                            : failure);
+        });
+    }
+
+    private static boolean mayHaveTakenEffect(CompletableFuture<?> write) {
+        return write.handle((done, failure) -> failure == null
+                        || (Parts.cause(failure) instanceof DriftwoodException ours && ours.mayHaveTakenEffect()))
+                .join();
+    }
+}

@@ -1,0 +1,62 @@
+package io.driftwood.client.collections;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.driftwood.client.Lookup;
+import io.driftwood.client.ReadPath;
+import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the entries of a map by their keys. */
+final class MapReader<V> {
+    private final Merger merger;
+    private final Class<V> type;
+
+    MapReader(Merger merger, Class<V> type) {
+        this.merger = merger;
+        this.type = type;
+    }
+
+    CompletableFuture<Lookup> lookUp(Context context, byte[] key, @Nullable ReadPath path) {
+        return context instanceof TypedTransaction tx
+                ? TreeChanges.of(merger, tx).lookUp(key, path)
+                : merger.tree.lookUp(new Source(context), key, path);
+    }
+
+    CompletableFuture<@Nullable Snapshot<V>> read(Pace pace, Context context, byte[] key, ReadPath path) {
+        return pace.after(view(context, key, path))
+                .<@Nullable Snapshot<V>>thenCompose(value -> decode(pace, context, value));
+    }
+
+    /** Gives a value or null for each key. */
+    CompletableFuture<List<@Nullable Snapshot<V>>> readAll(
+            Pace pace, Context context, List<byte[]> keys, ReadPath path) {
+        return pace.after(Parts.<@Nullable View>all(keys.stream().map(key -> view(context, key, path))))
+                .thenCompose(values ->
+                        Parts.<@Nullable Snapshot<V>>all(values.stream().map(value -> decode(pace, context, value))));
+    }
+
+    private CompletableFuture<@Nullable View> view(Context context, byte[] key, ReadPath path) {
+        return lookUp(context, key, path).<@Nullable View>thenCompose(found -> {
+            View value = found.view();
+            // Between the two reads a transaction may have taken it out and changed it, which no reader of the key may
+            // see.
+            // Looking at the key again proves nothing, since it may have been put back (X8).
+            if (value != null && context instanceof TypedScope scope && value.mayHaveChangedSinceFound())
+                return scope.<@Nullable View>transactAsync(tx -> view(tx, key, path));
+            return completedFuture(value);
+        });
+    }
+
+    private CompletableFuture<@Nullable Snapshot<V>> decode(Pace pace, Context context, @Nullable View value) {
+        return value == null
+                ? completedFuture(null)
+                : pace.snapshot(context, value, type).<@Nullable Snapshot<V>>thenApply(found -> found);
+    }
+}
