@@ -223,4 +223,19 @@ class ManyKeysTest {
             assertEquals(Map.of(), contents(map));
         }
     }
+
+    @Test
+    void aGrowingMapLeavesOnlyItsFirstLeafsValuesBehind(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Parcel.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var map = HeapMap.create(schema, Long.class, Parcel.class)) {
+            entries(0, 500, Parcel::new).forEach((key, value) -> map.put(scope, key, value));
+            AtomicInteger answers = new AtomicInteger();
+            scope.raw().trace(span -> answers.addAndGet(span.refusal() == null ? 1 : 0));
+            assertEquals(
+                    436,
+                    map.getAll(scope, entries(64, 500, Parcel::new).keySet()).size());
+            assertEquals(436, answers.get());
+        }
+    }
 }

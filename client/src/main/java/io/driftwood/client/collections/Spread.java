@@ -22,6 +22,9 @@ enum Spread {
 
     private static final int RUN_LEAVES = 4;
 
+    /** A map of a hundred keys should not need a request to each of 400 shards for a scan. */
+    private static final int MAX_FIRST_CUTS = 24;
+
     /** Where a tree's key has the user's: after the level, and the hash if there is one. */
     int keyAt() {
         return this == BY_HASH ? 1 + Integer.BYTES : 1;
@@ -63,6 +66,18 @@ enum Spread {
             if (Keys.isBelow(border, high)) borders.add(border);
         }
         return borders;
+    }
+
+    /**
+     * Where to split a full leaf that covers several shards' stretches. By halves, it would take many splits for each part to reach its
+     * shard, and each would leave values behind.
+     */
+    List<byte[]> firstCuts(Driftwood heap, byte[] low, byte[] high) {
+        List<byte[]> all = borders(heap, low, high);
+        int step = 1 + all.size() / MAX_FIRST_CUTS;
+        return IntStream.range(0, all.size() / step)
+                .mapToObj(i -> all.get((i + 1) * step - 1))
+                .toList();
     }
 
     /**

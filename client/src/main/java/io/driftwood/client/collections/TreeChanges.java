@@ -325,7 +325,11 @@ final class TreeChanges implements Deferred {
             tx.setFields(node.ref(), whole.draft(tree.type));
             return List.of();
         }
-        List<Piece> pieces = whole.cut(isAppend);
+        List<Piece> pieces = new ArrayList<>();
+        List<byte[]> borders =
+                node.level() > 0 ? List.of() : tree.spread.firstCuts(tree.schema.heap(), node.low(), node.high());
+        for (Piece piece : whole.cutAt(borders))
+            pieces.addAll(borders.isEmpty() || piece.entries.size() > FILL ? piece.cut(isAppend) : List.of(piece));
         if (node.ref().equals(tree.root)) {
             growRoot(pieces);
             return List.of();
