@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What a run is to do.
  *
  * @param minutes no round begins that would end long after this
- * @param nodeCommand starts a node, given its options; its first word is java, and its last the subcommand
+ * @param nodeCommand starts a node, given its options; its first word is java, and its subcommand is {@code node}
  * @param only the faults and scenarios to use; empty for all
  * @param mayMount whether to try to give each node a file system of its own
  * @param tls whether our own cluster has TLS and tokens

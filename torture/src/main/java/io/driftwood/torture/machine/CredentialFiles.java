@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * One set of credentials, as {@code driftwood certs} lays it out. Files are named as in {@code node/ca.pem}.
  *
- * @param nodeCommand its last word is the subcommand
+ * @param nodeCommand starts a node, and so has the subcommand {@code node}
  */
 public record CredentialFiles(Path directory, List<String> nodeCommand) {
     public static final String NODE = "node";
@@ -18,7 +18,7 @@ public record CredentialFiles(Path directory, List<String> nodeCommand) {
     public static final String OPERATOR = "operator";
 
     public void make() {
-        List<Object> command = new ArrayList<>(nodeCommand.subList(0, nodeCommand.size() - 1));
+        List<Object> command = new ArrayList<>(nodeCommand.subList(0, nodeCommand.indexOf("node")));
         command.addAll(List.of("certs", directory));
         Os.run(command.toArray());
     }
