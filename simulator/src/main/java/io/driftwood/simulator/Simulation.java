@@ -187,11 +187,16 @@ public final class Simulation {
     }
 
     private void roll(UpgradeScene scene) {
-        scene.stopGoingBack();
+        await("the cluster does not repair itself", () -> injector.isRepaired() && cluster.knowsWhoIsGone());
+        if (world.violation() != null) return;
+        Machine first = scene.sendOneForward();
+        heal();
+        scene.sendBack(first);
+        heal();
         while (world.violation() == null && scene.hasEarlierBuilds()) {
             await("a node's build is never known", scene::areBuildsKnown);
             scene.finishTooSoon();
-            await("the cluster does not repair itself", () -> injector.isRepaired() && cluster.knowsWhoIsGone());
+
             scene.upgradeOneNode();
             heal();
         }

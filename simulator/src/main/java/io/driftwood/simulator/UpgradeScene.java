@@ -13,6 +13,7 @@ import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rolling upgrade, to a build that differs only in that it speaks one more version of the protocol.
@@ -37,6 +38,7 @@ final class UpgradeScene {
     private final SimulatedOperator operator;
     private final List<Machine> onEarlierBuild = new ArrayList<>();
     private boolean mayGoBack = true;
+    private @Nullable Machine sentBack;
 
     UpgradeScene(World world, SimulatedNetwork net, SeededRandom random, Cluster cluster) {
         this.world = world;
@@ -49,7 +51,7 @@ final class UpgradeScene {
 
     private void chooseBuild(Machine machine) {
         // A cluster is founded with the newest version that its first coordinator speaks.
-        boolean isEarlier = cluster.map().cluster() == 0 || (mayGoBack && random.chance(40));
+        boolean isEarlier = cluster.map().cluster() == 0 || machine == sentBack || (mayGoBack && random.chance(40));
         boolean wasEarlier = onEarlierBuild.remove(machine);
         if (isEarlier) onEarlierBuild.add(machine);
         if (isEarlier && !wasEarlier && cluster.map().nodeAt(machine.host().address()) != null)
@@ -58,9 +60,16 @@ final class UpgradeScene {
         machine.host().install(isEarlier ? EARLIER : LATER);
     }
 
-    /** From now on every node starts on the later build. */
-    void stopGoingBack() {
+    /** A storm may restart no node twice, so this sends one forward for {@link #sendBack}. From now on every other start is on the later build. */
+    Machine sendOneForward() {
         mayGoBack = false;
+        return restart(random.pick(cluster.machines()));
+    }
+
+    void sendBack(Machine machine) {
+        sentBack = machine;
+        restart(machine);
+        sentBack = null;
     }
 
     boolean hasEarlierBuilds() {
@@ -87,9 +96,13 @@ final class UpgradeScene {
     }
 
     void upgradeOneNode() {
-        Machine machine = random.pick(onEarlierBuild);
+        restart(random.pick(onEarlierBuild));
+    }
+
+    private static Machine restart(Machine machine) {
         machine.crash(false);
         machine.start();
+        return machine;
     }
 
     /** Does what the manual says, as far as it can be done now. Returns whether every member has switched. */
