@@ -75,6 +75,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
 | [Changing credentials](reloading-credentials.md) | Compare the files' texts every second, take a set only whole, and close what it no longer admits | A change of the authority took three restarts of every node |
 | [Histograms and alerts](histograms.md) | Fixed buckets, filled for each frame, entry and batch | They add up over 400 nodes, and cost no work for each request |
+| [Restarting each zone](zone-restarts.md) | Answer a look-up from a leaf that the transaction has read | The call that failed made 161 reads, and now makes 11. No hand-over took over 190 ms |
 | [Rolling upgrades](rolling-upgrades.md) | One version is in force for the wire and the logs. An operator raises it, and each group switches in its own log | Every release so far had stopped every node and program |
 | [Slow nodes](slow-nodes.md) | Compare each node's own delays with the median, and mark an outlier in the map | One throttled node made p99 8 to 20 times as long, under "All is well" |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |

@@ -29,7 +29,7 @@ or its hello is refused. Either is a crash to its groups, and costs no answer. `
 There is no second version yet, so the tests make one that differs only in its number. That tests the mechanism, and can't show that a later change keeps to the rules.
 
 - **The simulator.** In one seed of three that founds no other cluster, nodes start on either build throughout the storm, and the upgrade is finished in a second one. Of the first 150 seeds, 28 finished an upgrade, and a node went back 17 times.
-  Four planted bugs, `tools/bugs/upgrade-*`, are caught.
+  Four planted bugs, `tools/bugs/upgrade-*`, are caught. At first one was not, within 36 seeds: it needs a node to start twice, so now every such run sends one forward and back.
 - **Real processes.** `RollingUpgradeTest` compiles `VersionRange` with its one line raised, and puts that class first on the path. So production code has no switch for it.
 
 ## A build's version
