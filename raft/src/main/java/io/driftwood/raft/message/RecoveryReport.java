@@ -72,9 +72,13 @@ public record RecoveryReport(
         return end.configuration();
     }
 
-    /** A copy of just the state that a group was founded on counts as none. It names no members, so it can't tell who may have gone on from there. */
     public boolean isEmpty() {
-        return configuration().voters().isEmpty();
+        return end.index() == 0;
+    }
+
+    /** Whether it has only the state that the group was founded on. That names no members, so it can't tell who has gone on from there. */
+    public boolean hasOnlyFoundingState() {
+        return !isEmpty() && configuration().voters().isEmpty();
     }
 
     public boolean isWhole() {

@@ -126,6 +126,7 @@ public record RecoveryDecision(
                 return "entry " + committed().index() + " was committed, and no member that has answered has it."
                         + " Unless a disk that has it comes back, only an operator can make it go on";
             if (best.isEmpty()) return "no member that has answered has any of its data";
+            if (best.hasOnlyFoundingState()) return "waiting to hear from a node whose log names the members";
             String unknown = unknownPlacement();
             if (!unknown.isEmpty()) return unknown;
             if (isOfOlderEpoch()) return "epoch " + epoch + " has yet to begin, and only an operator can make it go on";
@@ -155,6 +156,8 @@ public record RecoveryDecision(
         /** Why the best log may lack a committed entry, though no disk is old; or empty, if it is proved not to. */
         private String doubt(LostCopies lost) {
             if (best.isEmpty()) return Outlook.NO_DATA.doubt();
+            if (best.hasOnlyFoundingState())
+                return "The nodes that are left have only the state that it was founded on.";
             if (lacksCommitted())
                 return "Entry " + committed().index() + " was committed, and the best log that is left ends at entry "
                         + best.end().index() + ".";

@@ -25,6 +25,7 @@ class RecoveryDecisionTest {
         RecoveryDecision decision = RecoveryDecision.of(reports, 0, PLACEMENT);
 
         assertFalse(decision.isReady());
+        assertFalse(decision.best().isEmpty(), "a salvage must still use that copy");
         assertEquals(Outlook.Verdict.MAY_LOSE, decision.outlook().verdict());
     }
 
