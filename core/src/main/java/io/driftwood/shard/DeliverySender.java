@@ -117,8 +117,7 @@ final class DeliverySender implements Outbox.Listener {
         hasNews |= isDecision || stream.sent == stream.acknowledged || stream.sent == stream.deferredEnd;
     }
 
-    @Override
-    public boolean isDeferring() {
+    private boolean isDeferring() {
         return routes.arePacketsDear();
     }
 

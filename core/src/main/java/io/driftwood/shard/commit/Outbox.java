@@ -33,9 +33,6 @@ public final class Outbox {
     /** Buffers are kept for use again while they come to no more than this in all. */
     private static final int KEPT_BYTES = 512 << 10;
 
-    private static final int INDEX_BITS = 11;
-    private static final int MAX_SEARCHED_BYTES = 8 << 10;
-
     private final ShardCollector collector;
     private final LongConsumer endTransit;
     private final Int2ObjectHashMap<Queue> byDestination = new Int2ObjectHashMap<>();
@@ -46,16 +43,14 @@ public final class Outbox {
     private int bytes;
     private int decisions;
     private int bufferBytes;
-    /** Not replicated: the latest objects, as pairs of reference and position, by a hash. A collision only hides one. */
-    private final long[] index = new long[2 << INDEX_BITS];
+    /** Not replicated: only a leader that has posted has one. */
+    private @Nullable OutboxIndex index;
+
     /** Not replicated: told of each queue that has grown. */
     private @Nullable Listener listener;
 
     public interface Listener {
         void added(Queue queue, boolean isDecision);
-
-        /** N9: whether objects may be tens of milliseconds on their way. */
-        boolean isDeferring();
     }
 
     /** The deliveries for one shard, back to back. A position counts all the bytes that it has ever had. */
@@ -102,6 +97,7 @@ public final class Outbox {
 
     public void listen(@Nullable Listener leader) {
         listener = leader;
+        index = null;
     }
 
     public Collection<Queue> queues() {
@@ -145,8 +141,8 @@ public final class Outbox {
         added(queue, to, false);
         // Only a leader serves reads, and collects locally.
         if (listener == null) return;
-        index[hash(blank)] = blank;
-        index[hash(blank) + 1] = position;
+        if (index == null) index = new OutboxIndex();
+        index.add(blank, position);
         // L1. The object will point to these from another shard, and its program exports only what is not ours.
         for (int field = ObjectLayout.refs(Bytes.i64(image, at)) - 1; field >= 0; field--)
             collector.export(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
@@ -251,33 +247,13 @@ public final class Outbox {
      * in what they find, so no logged request may depend on it.
      */
     public boolean find(long ref, Reader image) {
-        if (bytes == 0) return false;
-        if (index[hash(ref)] != ref) return listener != null && listener.isDeferring() && search(ref, image);
+        if (bytes == 0 || index == null) return false;
         Queue queue = byDestination.get(Refs.shard(ref));
-        long position = index[hash(ref) + 1];
-        if (queue == null || position < queue.start) return false;
-        queue.from(position, image).skip(OBJECT_HEAD_BYTES);
-        return true;
-    }
-
-    /**
-     * Looks through a short queue for an object that a collision has hidden. That is worth the time
-     * where deliveries are deferred, since a reader would wait long for one.
-     */
-    private boolean search(long ref, Reader image) {
-        Queue queue = byDestination.get(Refs.shard(ref));
-        if (queue == null || queue.deliveries.length() > MAX_SEARCHED_BYTES) return false;
-        for (queue.from(queue.start, in); in.hasMore(); ) {
-            int at = in.position();
-            if (DeliveryKind.skip(in) != DeliveryKind.OBJECT || Bytes.i64(in.array(), at + 1) != ref) continue;
-            queue.from(queue.start + at, image).skip(OBJECT_HEAD_BYTES);
-            return true;
-        }
-        return false;
-    }
-
-    private static int hash(long ref) {
-        return 2 * (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS));
+        if (queue == null) return false;
+        long position = index.find(ref, queue.end());
+        if (position < queue.start || position + OBJECT_HEAD_BYTES > queue.end()) return false;
+        queue.from(position, image).skip(1);
+        return image.i64() == ref;
     }
 
     public void write(Writer out) {
