@@ -17,7 +17,7 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * X2: a leader sends its {@link Outbox} on, with go-back-N for each destination. New objects wait for the last frame's
+ * X2: a leader sends its {@link Outbox} on, with go-back-N for each destination. A few new objects wait for the last frame's
  * acknowledgement, and so batch: a reader can take them from the outbox meanwhile (X4). A decision leaves at once,
  * since others are waiting for its locks.
  *
@@ -26,6 +26,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class DeliverySender implements Outbox.Listener {
     private static final int FRAME_BYTES = 64 << 10;
+    /** So much is worth a frame of its own. One frame for each round trip would let the outbox fill whenever the destination was slow. */
+    private static final int PIPELINED_BYTES = 8 << 10;
+
     private static final int MAX_DEFERRED_BYTES = Link.MAX_DEFERRED_BYTES - 64;
     /** An acknowledgement is not worth an entry of its own, so it waits this long for one to ride in. */
     private static final long RIDE_NS = 20_000_000;
@@ -114,7 +117,10 @@ final class DeliverySender implements Outbox.Listener {
         if (isDecision) stream.lastDecisionEnd = queue.end();
         if (!stream.isActive) active.add(stream);
         stream.isActive = true;
-        hasNews |= isDecision || stream.sent == stream.acknowledged || stream.sent == stream.deferredEnd;
+        hasNews |= isDecision
+                || isWorthAFrame(stream)
+                || stream.sent == stream.acknowledged
+                || stream.sent == stream.deferredEnd;
     }
 
     private boolean isDeferring() {
@@ -183,13 +189,17 @@ final class DeliverySender implements Outbox.Listener {
         return stream.queue.hasOnlyImmutableFrom(stream.sent, in);
     }
 
+    private static boolean isWorthAFrame(Stream stream) {
+        return stream.queue.end() - stream.sent >= PIPELINED_BYTES;
+    }
+
     private void send(Stream stream, long nowNs) {
         if (stream.sent == stream.queue.end()) return;
         boolean defers = canDefer(stream);
         // X3: the acknowledgement of a frame that has overtaken another would be ignored.
         if (!defers && stream.sent == stream.deferredEnd) stream.sent = stream.acknowledged;
         boolean isIdle = stream.sent == stream.acknowledged;
-        if (!defers && !isIdle && stream.sent >= stream.lastDecisionEnd) return;
+        if (!defers && !isIdle && stream.sent >= stream.lastDecisionEnd && !isWorthAFrame(stream)) return;
         // Until the oldest frame is acknowledged, there is no knowing that a resend has found anybody.
         if (!isIdle && stream.resends > 0) return;
         int destination = stream.queue.destination;
