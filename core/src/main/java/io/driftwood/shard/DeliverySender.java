@@ -5,6 +5,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.shard.commit.Outbox;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -38,6 +39,11 @@ final class DeliverySender implements Outbox.Listener {
      * have arrived too, so a reader who is sent on to one of them does not find a blank behind it.
      */
     private static final long RETAIN_NS = Link.MAX_DEFERRAL_NS + 5_000_000;
+
+    /** The same for a busy stream elsewhere, while that takes little of its room. */
+    private static final long BUSY_RETAIN_NS = 5_000_000;
+
+    private static final int MAX_BUSY_RETAINED_BYTES = Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max() / 3;
 
     private final int shard;
     private final ProposalBatcher log;
@@ -220,10 +226,13 @@ final class DeliverySender implements Outbox.Listener {
 
     /** How far the outbox may be emptied now. */
     private long droppable(Stream stream, long nowNs) {
-        if (!isDeferring() && stream.deferredEnd <= stream.logged) return stream.acknowledged;
+        boolean isSlow = isDeferring() || stream.deferredEnd > stream.logged;
+        long end = stream.queue.end();
+        if (!isSlow && (end == stream.acknowledged || end - stream.logged > MAX_BUSY_RETAINED_BYTES))
+            return stream.acknowledged;
         if (stream.retained <= stream.logged) {
             stream.retained = stream.acknowledged;
-            stream.retainedUntilNs = nowNs + RETAIN_NS;
+            stream.retainedUntilNs = nowNs + (isSlow ? RETAIN_NS : BUSY_RETAIN_NS);
         }
         return nowNs - stream.retainedUntilNs >= 0 ? stream.retained : stream.logged;
     }
