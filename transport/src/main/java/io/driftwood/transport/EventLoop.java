@@ -66,7 +66,6 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final OffloadThread offloadThread = new OffloadThread();
 
     private final Runnable sweep = this::sweep;
-    private final TurnSpacing nodeSpacing = new TurnSpacing();
     private final Spinner spinner = new Spinner();
     private final BooleanSupplier poll = this::poll;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
@@ -404,9 +403,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private void takeInput(boolean hurry) {
-        // A node's background work is paced by what it has to keep up with, so it can wait too.
-        if (listen != null) rest(nodeSpacing.afterTurn(context.counters.packetsReceived));
-        if (!hurry) rest(spacingNs.getAsLong());
+        if (!hurry) rest();
         if (hurry || !findsInputAwake()) {
             long sleepNs = hurry ? 0 : sleepNs();
             io.run(Math.max(0, sleepNs));
@@ -456,7 +453,8 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return io.runNow() > 0 || turnBegun || woken || sleepNs() <= 0;
     }
 
-    private void rest(long wantedNs) {
+    private void rest() {
+        long wantedNs = spacingNs.getAsLong();
         if (wantedNs == 0) return;
         long restNs = turnBeganNs + wantedNs - System.nanoTime() - TIMER_SLACK_NS;
         if (restNs > 0) LockSupport.parkNanos(restNs);

@@ -24,7 +24,7 @@ final class Sockets {
     static final long SWEEP_NS = 250_000_000;
     static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
     /** After a shorter turn the loop has time to spare, and its own writes leave sooner than another thread's would. */
-    private static final long MIN_TURN_TO_LEND_NS = Long.getLong("lend", 100_000);
+    private static final long MIN_TURN_TO_LEND_NS = 200_000;
 
     private static final int CONNECT_TIMEOUT_MS = 900;
     private static final int CROWDED_SWEEPS = 4;

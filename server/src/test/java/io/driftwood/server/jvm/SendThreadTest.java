@@ -133,7 +133,7 @@ class SendThreadTest {
 
     private void sendInALongTurn(byte[] frame) {
         for (Link link : links) assertTrue(link.send(frame, 0, frame.length));
-        keepBusy(110_000);
+        keepBusy(210_000);
     }
 
     private static void keepBusy(long ns) {
