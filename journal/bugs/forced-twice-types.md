@@ -18,7 +18,7 @@ made one with 111 on a healthy shard. The other declared `Pears`, and got the sa
 
 - A directory that may have lost entries waits for an operator's word that every node has been started. Until then, if the roots' shard has been forced, no type is added
   or changed. So if any member of the first past is left, the two pasts meet first.
-- If none is left, the objects can tell (H7). Each copy of a shard notes which declared types it has held, messages included (`UsedTypes`). Once the roots' shard has been forced,
+- If none is left, the objects can tell (H8). Each copy of a shard notes which declared types it has held, messages included (`UsedTypes`). Once the roots' shard has been forced,
   a program asks every node before it gives out a number, and passes over those that are in use (`TypesInUse`). One copy of a shard is enough, and it needs no leader. That also covers a
   recovery which lost more types than it skips.
 - For an object that nobody can show, the skip has one of 255 lengths.

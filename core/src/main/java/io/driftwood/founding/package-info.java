@@ -21,7 +21,7 @@
  *       the step's findings once every shard has finished. So a new leader of either resumes at the step that was under way, and
  *       may repeat all of it. The shards' side is {@code io.driftwood.shard.FoundingSteps}.
  *   <li><b>Open.</b> The directory passes over every program id and cycle number that a shard has seen. The next map has the type
- *       numbers in use (H7), and lets programs join and cycles run.
+ *       numbers in use (H8), and lets programs join and cycles run.
  * </ol>
  *
  * <p>A reference from an earlier era that names no object is <em>lost</em>. Nothing is kept for it: its era says so, for ever.

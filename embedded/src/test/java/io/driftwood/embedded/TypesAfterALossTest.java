@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** H7. The roots' shard loses declarations, while another shard keeps objects of those types. */
+/** H8. The roots' shard loses declarations, while another shard keeps objects of those types. */
 @Timeout(180)
 class TypesAfterALossTest {
     record Apples(long count) {}

@@ -28,7 +28,7 @@ import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** S1 to S3, with production's settings and a millisecond each way. Hop by hop, each of these marks takes over 6 s. */
+/** G12 to G14, with production's settings and a millisecond each way. Hop by hop, each of these marks takes over 6 s. */
 @Slow
 class DeepGraphTest {
     private static final int LINKS = 20_000;

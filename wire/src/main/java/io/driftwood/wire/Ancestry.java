@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  *
  * @param era how many of those foundings may have lost writes. It is the top of every generation that the cluster gives out (H2)
  * @param typesEra the latest era that began with a loss on the roots' shard, which keeps the declarations of types. Or 0
- * @param reservedTypes how many type numbers, from {@link ObjectLayout#FIRST_DECLARED_TYPE}, inherited objects may have (H7)
+ * @param reservedTypes how many type numbers, from {@link ObjectLayout#FIRST_DECLARED_TYPE}, inherited objects may have (H8)
  * @param isFounding whether the founding is still under way. No program joins and no cycle runs until it has ended
  * @param older the groups that the latest founding went on with from a copy that may lack writes, in order
  * @param emptied the shards of which it had no copy at all, in order

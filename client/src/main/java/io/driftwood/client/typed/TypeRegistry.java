@@ -250,7 +250,7 @@ final class TypeRegistry {
     }
 
     /**
-     * H7. Objects may have the numbers of lines that were lost, so those are never given again. One line at least is skipped, since
+     * H8. Objects may have the numbers of lines that were lost, so those are never given again. One line at least is skipped, since
      * that marks the lines before it as ones that may have lost fields.
      */
     static List<Entry> skipLostLines(List<Entry> known, int numbersInUse) {

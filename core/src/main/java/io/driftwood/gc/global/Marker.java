@@ -69,7 +69,7 @@ public final class Marker implements Tracer.Policy {
 
     /** How much of the queue of unsorted cuts dates from before the latest activity. */
     private long cutsDue;
-    /** S1: how many hops, at the least, the mark took to bring what is grey here. */
+    /** G12: how many hops, at the least, the mark took to bring what is grey here. */
     private int hops;
     /** Null unless the current mark has turned out to be deep. */
     private @Nullable ShortcutFinder shortcuts;
@@ -308,7 +308,7 @@ public final class Marker implements Tracer.Policy {
         }
     }
 
-    /** S1. A shard that is still busy starts the count afresh, so a mark that is only large is never taken for a deep one. */
+    /** G12. A shard that is still busy starts the count afresh, so a mark that is only large is never taken for a deep one. */
     private void noteHop(int hopsSoFar, boolean wasIdle) {
         hops = Math.min(hopsSoFar + 1, wasIdle ? MAX_HOPS : hops);
         if (shortcuts == null) {
@@ -339,7 +339,7 @@ public final class Marker implements Tracer.Policy {
                 new ShortcutFinder(round, heap, tracer.marked(), state, context, new ShortcutHub(this::markByShortcut));
     }
 
-    /** S3. G8 holds for this as for any mark from elsewhere, only if it goes through the log. */
+    /** G14. G8 holds for this as for any mark from elsewhere, only if it goes through the log. */
     private void markByShortcut(long ref) {
         if (heap.isLocal(ref)) receive(state.cycle(), new long[] {ref}, 1, 0, () -> {});
         else remote(ref);

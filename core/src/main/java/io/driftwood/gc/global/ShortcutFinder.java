@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * S1 and S2: one leader's part in one round of shortening a deep mark. It is list ranking by a sparse ruling set (Helman
+ * G12 and G13: one leader's part in one round of shortening a deep mark. It is list ranking by a sparse ruling set (Helman
  * and JáJá), made to work on any graph by letting only the first few probes through each object.
  *
  * <p>It marks nothing itself, and no rule of safety depends on it. So it needs no log and no acknowledgements, and drops
@@ -126,7 +126,7 @@ final class ShortcutFinder {
         }
     }
 
-    /** S1. Only objects with an edge to another shard, so that waypoints are so many hops apart whatever lies between. */
+    /** G12. Only objects with an edge to another shard, so that waypoints are so many hops apart whatever lies between. */
     private boolean isWaypoint(int slot) {
         long place = (long) heap.shard() << 32 | slot;
         if (Long.remainderUnsigned(mix(place + mix(state.cycle() + ((long) round << 56))), oneIn) != 0) return false;
@@ -155,7 +155,7 @@ final class ShortcutFinder {
             probes.dropBefore(probes.start() + 2);
             int slot = (int) (place >>> 8);
             int hops = (int) place & 0xFF;
-            // S2. If the object was freed locally while this waited, whatever has its slot now was allocated black.
+            // G13. If the object was freed locally while this waited, whatever has its slot now was allocated black.
             int count = marked.get(slot) ? 0 : fieldsToFollow(slot);
             budget -= 2 * (1 + count);
             for (int field = 0; field < count; field++) {
@@ -169,7 +169,7 @@ final class ShortcutFinder {
 
     private void arrive(long waypoint, long ref, int hops) {
         int slot = Refs.slot(ref);
-        // S2: by its generation, or a stale edge of some garbage would pass for a path.
+        // G13: by its generation, or a stale edge of some garbage would pass for a path.
         if (!heap.contains(ref) || marked.get(slot) || !enter(slot, waypoint)) return;
         // One that is near is passed by. Otherwise every small ring of garbage would have shortcuts to report.
         if (hops >= minHops && isWaypoint(slot)) send(hubShard, new Item(ItemKind.PATH, 0, waypoint, ref));

@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * S3: the graph of waypoints, at the one leader that gathers it in a round. It follows shortcuts in its own memory, so a
+ * G14: the graph of waypoints, at the one leader that gathers it in a round. It follows shortcuts in its own memory, so a
  * run of them costs one trip here and one back.
  */
 final class ShortcutHub {
@@ -40,7 +40,7 @@ final class ShortcutHub {
     void addPath(long from, long to) {
         long before = table(from).get(from);
         if (shortcuts.size() == 2 * MAX_SHORTCUTS || (before == NONE && waypoints >= MAX_WAYPOINTS)) return;
-        // S3: only from a waypoint that is marked, or it would keep garbage for as long as the graph was deep.
+        // G14: only from a waypoint that is marked, or it would keep garbage for as long as the graph was deep.
         if (before == REACHED) open.add(shortcuts.end());
         else put(from, shortcuts.end());
         shortcuts.add(to);

@@ -9,7 +9,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One program that builds a deep graph under a named root, and then can go along it, cutting and relinking it (S1 to S3). */
+/** One program that builds a deep graph under a named root, and then can go along it, cutting and relinking it (G12 to G14). */
 public final class DeepGraph {
     private static final int LINKS_PER_TRANSACTION = 500;
     private static final int RELINKS_PER_WALK = 200;

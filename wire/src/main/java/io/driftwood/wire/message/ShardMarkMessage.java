@@ -63,7 +63,7 @@ public final class ShardMarkMessage {
         return token;
     }
 
-    /** How many times in a row the mark has gone on to a shard that had nothing else to trace (S1), up to 255. */
+    /** How many times in a row the mark has gone on to a shard that had nothing else to trace (G12), up to 255. */
     public int hops() {
         return hops;
     }

@@ -7,7 +7,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * What shards tell each other to shorten a deep mark (S1 to S3). This is its head, and items fill the rest of the frame. It
+ * What shards tell each other to shorten a deep mark (G12 to G14). This is its head, and items fill the rest of the frame. It
  * is neither acknowledged nor repeated, since losing one costs only time.
  *
  * @param round counts the samples of waypoints that this cycle has taken, from 1

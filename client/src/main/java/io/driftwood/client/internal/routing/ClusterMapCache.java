@@ -183,7 +183,7 @@ public final class ClusterMapCache {
 
     /** Whether the cluster can take requests. */
     public boolean hasOpenRootShard() {
-        // H7: only the map that ends a founding says which type numbers are in use.
+        // H8: only the map that ends a founding says which type numbers are in use.
         if (routes.map().ancestry().isFounding()) return false;
         ClusterMap map = routes.map();
         return map.shards().stream()
