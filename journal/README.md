@@ -160,7 +160,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [Credit](credit.md) | A leader sizes one window for all its programs, and shares it. It replaces the next row | 24 programs at twice a link's capacity get 97% of it, from 1% |
 | [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | Simulated, at twice the limit: refusals take under 50 ms, and p99 is normal within 5 s. Real runs are mixed |
-| [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network) |
+| [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [results/earlier-scaling.md](../results/earlier-scaling.md#a-simulation-of-an-ordinary-network) |
 | [A review of the bounds](review-of-the-bounds.md) | Bound a turn by its time, not only by its bytes; fence programs outside cycles too | One burst of 6,400 small writes had stopped each node for 10 to 18 s; now the longest turn is 71 ms |
 | [Quick tests](quick-tests.md) | Compile once, and run the suite's parts side by side | It took 32 minutes with four cores busy, and its work is 4 minutes of 32 |
 

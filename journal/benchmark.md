@@ -3,7 +3,7 @@
 **Decision.** Use an open loop in which misses count as the slowest replans, time hand-offs so that any error is against us,
 and audit by sums of fingerprints, which take 64 KB a planner.
 
-[docs/benchmark.md](../docs/benchmark.md) has the definitions. These are the choices behind them, all by reasoning.
+[bench/README.md](../bench/README.md) has the definitions. These are the choices behind them, all by reasoning.
 
 **Auditing billions of replans in fixed memory.** A record of each acknowledged replan grows without end. The highest acknowledged
 version of each order is 800 MB a planner at 100 million orders, and misses two winners of one race. So each shipment carries

@@ -1,7 +1,7 @@
 # Transactions that keep losing
 
 **Decision.** After four conflicts a transaction claims its objects and waits in a queue for them. The claims are advisory: they keep other writers away for a
-moment, and the commit validates as ever. [docs/transactions.md](../docs/transactions.md#contention) has the rule, X9.
+moment, and the commit validates as ever. [docs/internals/transactions.md](../docs/internals/transactions.md#contention) has the rule, X9.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** When a mark has gone 64 hops in a row, shards sample waypoints and probe between them, and one shard follows the shortcuts in its own memory. Each object lets
 only eight probes through. A cycle beside a chain of a million objects went from 364 s to 5.2 s, and a usual heap never starts it.
-The rules are G12 to G14 in [docs/collector.md](../docs/collector.md#deep-graphs).
+The rules are G12 to G14 in [docs/internals/collector.md](../docs/internals/collector.md#deep-graphs).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A message stays in its channel until it is acknowledged
 
 **Decision.** To receive is to lease. The message stays linked in its channel, and only an acknowledgement unlinks it. `scope.receive` acknowledges once it has returned the message,
-`tx.receive` puts the acknowledgement in the commit, and `lease` leaves it to the caller. The rule is T2 in [docs/collector.md](../docs/collector.md), and the steps are at the top of `ChannelQueues`.
+`tx.receive` puts the acknowledgement in the commit, and `lease` leaves it to the caller. The rule is T2 in [docs/internals/collector.md](../docs/internals/collector.md), and the steps are at the top of `ChannelQueues`.
 
 ## The problem
 

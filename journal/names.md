@@ -1,7 +1,7 @@
 # Names and layout
 
 **Decision.** Where Raft or garbage collection has a word for a thing, the code uses it. No two classes share a name, no more than five
-form a cycle, and `ArchitectureTest` holds both. What we still had to coin is in [the glossary](../docs/architecture.md#words).
+form a cycle, and `ArchitectureTest` holds both. What we still had to coin is in [the glossary](../core/README.md#words).
 
 ## The problem
 

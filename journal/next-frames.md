@@ -2,7 +2,7 @@
 
 **Decision.** A transaction's commit becomes one flat record of guards and effects, on references that the program has leased by the word.
 Every reply carries the milestone and the credit, and there is one kind of read. **This is the design as it was on paper.** [two-passes.md](two-passes.md), [blank-pools.md](blank-pools.md) and [unchecked-reads.md](unchecked-reads.md) say where what was built differs.
-It fixes the bytes, so that the node and the client can be written side by side. [wire-protocol.md](../docs/wire-protocol.md) has the frames that are spoken today.
+It fixes the bytes, so that the node and the client can be written side by side. [wire/README.md](../wire/README.md) has the frames that are spoken today.
 
 **The problem.** We do 0.6 times the replans of [Valkey](true-comparison.md). A saturated node spends 32 µs on one, where a bare program with the same sockets, syncs,
 copies and collector spends 4 to 6. Each member interprets a request one operation at a time: it binds names, keeps undo records and builds a reply, so a new

@@ -3,7 +3,7 @@
 **Decision.** Put one layer beneath the protocols, which sends each frame direct or through one relay, and makes a process's links
 take turns at one budget of packets. At 100 nodes a replan went from 100 / 310 ms to about 53 / 138, and one cut link no longer stops collection.
 
-The rules are in [docs/routing.md](../docs/routing.md), and every run is in [results/routing.csv](../results/routing.csv). Times are p50 / p99 in ms, at 2,083
+The rules are in [docs/internals/routing.md](../docs/internals/routing.md), and every run is in [results/routing.csv](../results/routing.csv). Times are p50 / p99 in ms, at 2,083
 replans a second for each node, on machines of 2 cores whose network is a tunnel.
 
 ## The problem

@@ -5,7 +5,7 @@ With longer timeouts, that took a cycle on 400 nodes from 114 s to between 24 an
 
 All on virtual machines whose network is a tunnel in user space: about 50 µs of the node's CPU for each packet, and a round
 trip of 1 ms or more. Figures are measured, from one run each, unless they are called a guess. The results are in
-[docs/scaling.md](../docs/scaling.md).
+[results/earlier-scaling.md](../results/earlier-scaling.md).
 
 ## 8 nodes: pipelining spends packets
 

@@ -4,7 +4,7 @@
 linearizability can be checked exactly, in seconds.
 
 Torture was written from the promises, independently of the system, before there was a cluster to run it on.
-[docs/torture.md](../docs/torture.md) says what it does. This is why. Figures are measured unless they say otherwise, on
+[torture/README.md](../torture/README.md) says what it does. This is why. Figures are measured unless they say otherwise, on
 one 32-core machine that other work kept at a load of 30 to 120.
 
 ## An hour in bounded memory
@@ -160,6 +160,6 @@ Of the first eight runs of an hour, two found bugs in `receive`, four broke prom
 
 Other tests, with real processes but no storm of faults, cover a full heap, two lost disks of one shard, typed declarations, `why`, and the HTTP port.
 Nothing in torture checks a program that never expires, a full channel, automatic handles, the limits on programs, or the times in
-[replication.md](../docs/replication.md#what-happens-when) other than a paused leader's. A replan
+[raft/README.md](../raft/README.md#what-happens-when) other than a paused leader's. A replan
 that loses its race is not checked to have deserved it. An object that migrates back to its birthplace can't be counted
 from outside, so the audit first moves it away again.

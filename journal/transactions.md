@@ -2,7 +2,7 @@
 
 **Decision.** A transaction is validated by value, and commits at one shard, its home. Other shards' new objects go through the home's outbox, so
 a replan is one write. Anything else takes two rounds, in which participants write in place behind wait-die locks.
-[docs/transactions.md](../docs/transactions.md) has the rules.
+[docs/internals/transactions.md](../docs/internals/transactions.md) has the rules.
 
 ## The problem
 

@@ -32,7 +32,7 @@ Those four ran beside each other on one disk. Alone, with one batch, both do 16 
   Hazelcast's 51 was not seen again: it did 33 to 41 in the final runs. Not tried: more partitions for each member, and plain `putAll` beside the processors.
 - **The peers' servers are not saturated** at 5.5 of their 8 cores, since the replicas have less to do. More primaries than four were not tried.
 
-The final runs are in [performance.md](../docs/performance.md#against-the-peers). One more round was stopped after 15 minutes, where the others took nine or ten, and its output was lost.
+The final runs are in [results/earlier-performance.md](../results/earlier-performance.md#against-the-peers). One more round was stopped after 15 minutes, where the others took nine or ten, and its output was lost.
 Its host had withheld 189 s of processor time, against 2 s in the others, which lengthens every search. A hang in the driver has not been ruled out.
 
 ## The search and a cold JVM

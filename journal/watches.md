@@ -2,7 +2,7 @@
 
 **Decision.** A watch is a transaction that only reads, run again when its read set changes. The program tells each leader what it *saw*, the leader wakes it once when that is no
 longer so, and nothing is replicated or acknowledged. The user pulls, with `next()`. It is `retry` from software transactional memory, over a futex. The rules are W1 to W4 in
-[docs/watches.md](../docs/watches.md).
+[docs/internals/collections.md](../docs/internals/collections.md#watches).
 
 ## The problem
 

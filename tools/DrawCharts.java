@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 
-/** Draws docs/charts from the tables in results/. At the project's root: {@code ./driftwood run tools/DrawCharts.java}. */
+/** Draws results/charts from the tables in results/. At the project's root: {@code ./driftwood run tools/DrawCharts.java}. */
 public final class DrawCharts {
     private static final String BLUE = "#0072b2";
     private static final String ORANGE = "#d55e00";
@@ -35,9 +35,9 @@ public final class DrawCharts {
 
     private record Line(String legend, String colour, String... columns) {}
 
-    /** Takes the directory to draw into, if that is not docs/charts. */
+    /** Takes the directory to draw into, if that is not results/charts. */
     public static void main(String[] args) throws IOException {
-        Path charts = Path.of(args.length > 0 ? args[0] : "docs/charts");
+        Path charts = Path.of(args.length > 0 ? args[0] : "results/charts");
         Files.writeString(charts.resolve("peers.svg"), new DrawCharts().peers(read("throughput")));
         Files.writeString(
                 charts.resolve("ten-minutes.svg"),

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# `./driftwood test`, which reads this file. docs/testing.md describes it, and journal/quick-tests.md has the measurements.
+# `./driftwood test`, which reads this file. CONTRIBUTING.md describes it, and journal/quick-tests.md has the measurements.
 #
 # Maven does not start a module's tests until those of every module below it have ended. So:
 # 1. One build compiles and checks everything, and installs the jars in a repository of their own.
@@ -109,7 +109,7 @@ quick_tier() {
   compile_for_tests -q || fail "the build failed."
   each_module -DexcludedGroups=slow
   part embedded on "" 0 test_module embedded -Dtest=EmbeddedClusterTest
-  in_system_tests rules "" -Dtest=ArchitectureTest,StyleTest,KnownIssuesTest,ResultsTest,GoldenBytesTest
+  in_system_tests rules "" -Dtest=ArchitectureTest,StyleTest,KnownIssuesTest,ManualTest,ResultsTest,GoldenBytesTest
 }
 
 run_tests() {

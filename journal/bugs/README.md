@@ -1,7 +1,7 @@
 # The bugs of the review, and since
 
 One file for each: how it showed, what caused it, how it was fixed, which test shows it, who found it, and what the fix cost.
-Those that are open are in the [README's known issues](../../README.md#known-issues) too. [bugs.md](../bugs.md) has the earlier ones, and
+Those that are open are in the manual's [known issues](../../docs/reference/known-issues.md) too. [bugs.md](../bugs.md) has the earlier ones, and
 [results/known-bugs.md](../../results/known-bugs.md) the reruns on real processes. `KnownIssuesTest` checks that all of these agree.
 Where an entry says that its cost was not measured, that is of the fix alone. [true-comparison.md](../true-comparison.md#the-figures-that-the-documents-had) has that of the review's fixes together, with no faults.
 

@@ -11,7 +11,7 @@ first. They served old values and confirmed new writes, and went on under "All i
 the one and refuse the other ([the options](../restart-safety.md#empty-is-not-new)).
 
 **Fix.** A full-restart recovery assumes that one disk is old, and waits if that and the lost ones could be a majority. It goes on when a node that knows better
-comes, or on an operator's word ([the argument](../../docs/replication.md#where-this-is-not-raft-and-why-that-is-safe)).
+comes, or on an operator's word ([the argument](../../raft/README.md#where-this-is-not-raft-and-why-that-is-safe)).
 
 Two pasts can still be made, by several old disks at once. Each configuration now lists the latest recoveries before it (`Lineage`), and members compare what they
 have committed before one lets another in. If it differs they stop, keep their copies, and `status` says `TWO PASTS`. An append that contradicts

@@ -20,7 +20,7 @@ And the window always has room for the rate that was usual before the queue, at 
 **Tests.** `SlowClusterTest`, all of which fails without the fix. `OverloadTest`, unchanged. In `AdmissionQueueTest`, a full loop is now shown by its reads, three in four of which take a turn,
 since the queue no longer looks at the loop's clock.
 
-**What is left.** Two things can't be told from an overload, and are [refused as one](../../docs/limits.md#overload). At 24,000 calls a second, a network that becomes a hundred times slower costs 15,000 to 23,000 refusals, once.
+**What is left.** Two things can't be told from an overload, and are [refused as one](../../docs/coding/errors.md#overload). At 24,000 calls a second, a network that becomes a hundred times slower costs 15,000 to 23,000 refusals, once.
 Before, 81,000 of the next 120,000 calls were refused, and that went on. And a program whose own turns take up to 100 ms has a quarter or so of the probe's calls refused, for as long as they do.
 
 **Cost.** None found. Where many programs overload the nodes, each may keep more in flight, and in `OverloadTest`'s scenes their waits are as before. No change of format.

@@ -12,7 +12,7 @@ not show that it still had the disk of the process that was named.
 
 **Fix.** The log lists the latest 16 processes since whose start it has lost nothing (`IntactStarts`), and any loss clears the list. A node
 that finds the named process there marks its copy as kept for that epoch, and such a copy counts as a whole one ([the
-argument](../../docs/replication.md#where-this-is-not-raft-and-why-that-is-safe)). So does a survivor's that is set aside as it joins. A
+argument](../../raft/README.md#where-this-is-not-raft-and-why-that-is-safe)). So does a survivor's that is set aside as it joins. A
 disk that is really lost meanwhile still stops the order, as it must.
 
 **Tests.** `InterruptedOrderTest` cuts the power at every stage of four kinds of order, and `NewMemberTest` has the case that was the known

@@ -2,7 +2,7 @@
 
 **Status.** Contained. No command forces a shard on any more. To accept a loss [makes a new cluster](../salvage.md), so the two pasts never meet, and the
 other side stops and keeps its data once it hears of that (`SalvageTest.theOtherPastServesOnlyUntilItHearsOfTheSalvageAndIsThenSetAsideAndRefilled`). That the other side
-serves while the cut lasts is one of [the assumptions](../../docs/guarantees.md#the-faults-that-are-allowed). What follows describes the design before that.
+serves while the cut lasts is one of [the assumptions](../../docs/guarantees.md#the-fault-model). What follows describes the design before that.
 
 **Found by** review.
 

@@ -9,7 +9,7 @@ has drained. The shard gave the cycle up. At ten such writes a second, that coul
 
 **Cause.** A scan could be half way through the object, so an edge that changed its field had to count as cut.
 
-**Fix.** Rule L7 in [collector.md](../../docs/collector.md). A trace copies a wide object's references at one instant, and follows the copy in pieces. So no
+**Fix.** Rule L7 in [docs/internals/collector.md](../../docs/internals/collector.md). A trace copies a wide object's references at one instant, and follows the copy in pieces. So no
 edge can move to behind it, as was already so for narrow objects. `EdgeWriter` then spares the edges that `KeptRefs` finds anywhere in the new image, for a write, a
 commit and an abort alike. Stepping the scan back by the shift was not chosen, since steady writes could keep it from ever ending.
 

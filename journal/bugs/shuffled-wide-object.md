@@ -12,7 +12,7 @@ outage. Each begins a new outage boundary, and the check allows four. It was lef
 
 **Cause.** `KeptRefs` finds runs, so each shuffle counts as cutting every edge, and the remote SATB queue fills faster than it drains (G7). Nothing slowed the writer.
 
-**Fix.** First in part, by rule G9 in [collector.md](../../docs/collector.md). A frame that cuts 4,096 references to other shards is a flood. While the queue is over a quarter full, the leader drops that program's next
+**Fix.** First in part, by rule G9 in [docs/internals/collector.md](../../docs/internals/collector.md). A frame that cuts 4,096 references to other shards is a flood. While the queue is over a quarter full, the leader drops that program's next
 writes, which the client sends again, for 1.5 s times the queue's fullness. It is safe because any frame may be lost, and nothing replicated has changed.
 
 The wait is for each program, and has a bound, so that a shard which is down holds up no write for long. So a dozen programs that each replaced 200,000 references at the same moment still overflowed the queue.

@@ -5,7 +5,7 @@
 **Found by** a tester, on real processes.
 
 **How it showed.** `Port(name)` gained `berths`, and the roots' shard was forced on without that declaration, under disk version 4. After the upgrade `Port(name, debt)` was accepted,
-and a port with 12 berths had a debt of 12. The guards for [damaged maps and lists](../../docs/collections.md#after-a-loss) were off too.
+and a port with 12 berths had a debt of 12. The guards for [damaged maps and lists](../../docs/operating/recovery.md#repairing-the-data-after-a-salvage) were off too.
 
 **Cause.** Programs know of a loss by the map's having evicted someone (H5). Version 4 evicted nobody, and its map is just like one after a recovery that lost nothing.
 

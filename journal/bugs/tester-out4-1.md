@@ -12,7 +12,7 @@ At an exit, 1 and 3 went back, and 2 was only printed. At a `close`, that threw 
 
 **Cause.** A take makes the message's references its program's, and an expiry drops those. The successor couldn't tell whether the objects were still whole, so it might not put the message back. And it passed over that one, and put back the others.
 
-**Fix.** *For the objects,* rule Q5 of [the collector](../../docs/collector.md#collecting-through-an-outage). A program that expires or is evicted is fenced at once, as before, but counts as absent for 5 s more. So cycles go on, free what is newer, and spare all
+**Fix.** *For the objects,* rule Q5 of [the collector](../../docs/internals/collector.md#collecting-through-an-outage). A program that expires or is evicted is fenced at once, as before, but counts as absent for 5 s more. So cycles go on, free what is newer, and spare all
 that it held. Its successor asks the coordinator whether that is still so. If it is, the successor holds the references, and gives out or puts back the message like any other. No cycle that spares them is complete, so promise 4 counts just what it did.
 
 To have the shard pin the takes that are not acknowledged was the first idea. But a message that is being read, or kept, has been acknowledged, so every receive would have needed a release. And a pin outlasts complete cycles, which breaks promise 4.

@@ -15,6 +15,6 @@ In those of their spells whose nodes' accounts were read, no slice of Driftwood'
 
 **Tests.** None can be deterministic. The wait needs a request to come in the few milliseconds after such a phase, and its length depends on the processor, the hypervisor and what has been compiled. Most are under 5 ms.
 A test of real processes would pass on most runs, and a `@KnownBug` test that passes fails the build. The simulator has no JVM, so a test there would only find the stall that it had put in itself, and would go on failing after any fix.
-Torture measures it in every run, and [exits accordingly](../../docs/torture.md).
+Torture measures it in every run, and [exits accordingly](../../torture/README.md).
 
 **Cost.** 48 MB for each node.

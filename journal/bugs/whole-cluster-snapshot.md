@@ -1,6 +1,6 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** No cluster can tell, so it is now one of [the assumptions](../../docs/guarantees.md#the-faults-that-are-allowed). The detection below stays, with its tests.
+**Status.** No cluster can tell, so it is now one of [the assumptions](../../docs/guarantees.md#the-fault-model). The detection below stays, with its tests.
 The tests of gaps 1 to 5, which were expected to fail, have been deleted. Gap 6 closed when forced recoveries went ([salvage](../salvage.md)), and its test passes.
 
 **Found by** review.

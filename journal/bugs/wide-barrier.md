@@ -29,7 +29,7 @@ That was not built then, since its safety could not be argued in time. The log w
 neither refuses a write nor gives the cycle up. G8 would no longer hold while an image waits: an object may be marked from it alone, and a mark that came for that since was not logged.
 Sending local edges through the remote SATB queue, which has all that machinery, fails on the same point: the mark is acknowledged unlogged, the queue is trimmed, and the next leader frees a live object.
 
-**Fix.** Rule G11 in [collector.md](../../docs/collector.md). The barrier passes over each run of references that stay at one step, with `Arrays.mismatch`. After 8,192 steps it stops looking, and copies
+**Fix.** Rule G11 in [docs/internals/collector.md](../../docs/internals/collector.md). The barrier passes over each run of references that stay at one step, with `Arrays.mismatch`. After 8,192 steps it stops looking, and copies
 the rest of the old image's references to a replicated queue. Records in the log then sort that queue, 2,048 at a time, into mark roots and the remote SATB queue. G8 holds, since the queue is
 replicated and no leader is passive before it is sorted. It shares the remote queue's bound, and G9 keeps both short. A local trace gives up instead. The outbox's local references go the same way at TRACE.
 

@@ -173,10 +173,10 @@ class FreightTest extends SmallCluster {
     }
 
     @Test
-    void theReplanInTheReadmeIsThePlanners() throws Exception {
-        String readme = Files.readString(Path.of("../README.md"));
-        int from = readme.indexOf("```java\n", readme.indexOf("## A replan")) + "```java\n".length();
-        String quoted = readme.substring(from, readme.indexOf("```", from));
+    void theReplanInTheManualIsThePlanners() throws Exception {
+        String page = Files.readString(Path.of("../docs/coding/transactions.md"));
+        int from = page.indexOf("```java\n", page.indexOf("## An example: the replan")) + "```java\n".length();
+        String quoted = page.substring(from, page.indexOf("```", from));
         String source =
                 Files.readString(Path.of("../freight/src/main/java/io/driftwood/freight/ReplanTransaction.java"));
         assertTrue(source.replaceAll("\\s", "").contains(quoted.replaceAll("\\s", "")));

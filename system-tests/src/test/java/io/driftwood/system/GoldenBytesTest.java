@@ -50,7 +50,7 @@ class GoldenBytesTest {
 
     @Test
     void theProtocolsDocumentGivesEveryCode() throws IOException {
-        String document = Files.readString(Path.of("..", "docs", "wire-protocol.md"));
+        String document = Files.readString(Path.of("..", "wire", "README.md"));
         List<String> missing = Stream.<Coded[]>of(MessageType.values(), Op.values(), Outcome.values())
                 .flatMap(Stream::of)
                 .map(constant -> "| " + constant.code() + " | `" + constant + "` |")

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The journal, the README and the tests agree on which bugs are open. */
+/** The journal, the manual and the tests agree on which bugs are open. */
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("..");
     private static final Path BUGS = ROOT.resolve("journal/bugs");
@@ -24,9 +24,10 @@ class KnownIssuesTest {
     }
 
     @Test
-    void theReadmeHasJustThoseThatAreOpen() throws IOException {
-        String readme = Files.readString(ROOT.resolve("README.md"));
-        assertEquals(open(), matches("(?m)^\\| \\[[\\w-]+]\\(journal/bugs/([\\w-]+)\\.md\\)", readme));
+    void theManualHasJustThoseThatAreOpen() throws IOException {
+        String page = Files.readString(ROOT.resolve("docs/reference/known-issues.md"));
+        assertEquals(
+                open(), matches("(?m)^Open bug: \\[[\\w-]+]\\(\\.\\./\\.\\./journal/bugs/([\\w-]+)\\.md\\)", page));
     }
 
     @Test

@@ -45,7 +45,7 @@ class LimitsTest extends SmallCluster {
 
     @Test
     void theDocumentHasEveryLimitWithItsValue() throws IOException {
-        String document = Files.readString(java.nio.file.Path.of("../docs/limits.md"));
+        String document = Files.readString(java.nio.file.Path.of("../docs/reference/limits.md"));
         for (Limit limit : Limit.values())
             assertTrue(document.contains("| " + limit.toString().replaceFirst(" ", " | ") + " |"), limit.toString());
     }

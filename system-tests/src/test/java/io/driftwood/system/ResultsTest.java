@@ -45,7 +45,7 @@ class ResultsTest {
                 .start();
         String output = new String(tool.getInputStream().readAllBytes(), UTF_8);
         assertEquals(0, tool.waitFor(), output);
-        for (Path chart : filesIn("docs/charts", ".svg"))
+        for (Path chart : filesIn("results/charts", ".svg"))
             assertEquals(
                     -1,
                     Files.mismatch(chart, drawn.resolve(chart.getFileName())),
