@@ -1,7 +1,7 @@
 import io.driftwood.client.*;
 
 /**
- * Adds 1 to a counter of its own, again and again. When an expiry leaves an add in doubt, it does what programming.md says: it reads,
+ * Adds 1 to a counter of its own, again and again. When an expiry leaves an add in doubt, it does what errors.md says: it reads,
  * and repeats the add only if it is not there. So each add must find exactly the adds before it.
  */
 final class Retries {

@@ -1,4 +1,4 @@
-"""The steps that docs/operations.md gives an operator, each in one place. When the manual changes, change them here."""
+"""The steps that docs/operating/ gives an operator, each in one place. When the manual changes, change them here."""
 import os, re, shutil, subprocess, time
 import power
 

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A map, read from its objects' images (docs/collections.md). Like {@link ObjectText}, it holds nothing. */
+/** A map, read from its objects' images (docs/internals/collections.md). Like {@link ObjectText}, it holds nothing. */
 public final class StoredMap {
     /** A way down is only ever wrong because a node has just been split or merged. */
     private static final int MAX_WRONG_WAYS = 100;

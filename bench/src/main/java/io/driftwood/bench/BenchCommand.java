@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Its exit status is 0 unless an answer was wrong or the job could not be done, whether or not the run qualifies. */
-@Command(name = "bench", description = "Measures replans a second on the freight workload. See docs/benchmark.md.")
+@Command(name = "bench", description = "Measures replans a second on the freight workload. See bench/README.md.")
 public final class BenchCommand implements Callable<Integer> {
     private static final int MIN_SECONDS = 20;
     private static final int MAX_SECONDS = 900;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A benchmark's result. docs/benchmark.md says what each figure means.
+ * A benchmark's result. bench/README.md says what each figure means.
  *
  * @param limitMs the limit on p99 that the search worked to. Only 10 ms qualifies.
  * @param earlier the trials that led up to this one

@@ -42,7 +42,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
                 case "orders" -> orders = number(parts);
                 case "blocking" -> blocks = true;
                 case "hurry" -> hurry = true;
-                default -> throw new CommandException("a step can't have '" + word + "': see docs/benchmark.md");
+                default -> throw new CommandException("a step can't have '" + word + "': see bench/README.md");
             }
         }
         if (rate == 0) throw new CommandException("the step '" + text + "' needs a rate, as in rate=50000");

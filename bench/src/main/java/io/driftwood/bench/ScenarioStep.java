@@ -46,7 +46,7 @@ record ScenarioStep(String text, int legs, int callers, int warmUpS, int seconds
                 case String key when key.equals("legs") && !movesHolds -> legs = Math.max(1, BenchStep.number(parts));
                 case String key when key.equals("kill") && movesHolds -> signal = "KILL";
                 case String key when key.equals("pause") && movesHolds -> signal = "STOP";
-                default -> throw new CommandException("this step can't have '" + word + "': see docs/benchmark.md");
+                default -> throw new CommandException("this step can't have '" + word + "': see bench/README.md");
             }
         }
         return new ScenarioStep(text, legs, callers, warmUpS, seconds, signal);

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** What one trial measured, as JSON and as a chart. docs/benchmark.md says what each figure means. */
+/** What one trial measured, as JSON and as a chart. bench/README.md says what each figure means. */
 record TrialFigures(Trial trial, int nodes) {
     static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "torture",
-        description = "Breaks a real cluster under load, and checks every promise from outside. See docs/torture.md.",
+        description = "Breaks a real cluster under load, and checks every promise from outside. See torture/README.md.",
         footer = "Exits with 0 if the promises were kept, 1 if one was broken, and 3 if the timing was inconclusive.")
 final class TortureCommand implements Callable<Integer> {
     @Option(names = "--minutes", paramLabel = "M", description = "At least this long. Default: ${DEFAULT-VALUE}.")

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** Each of the client's queues takes as much as docs/limits.md says, and then refuses with the limit's name. */
+/** Each of the client's queues takes as much as docs/reference/limits.md says, and then refuses with the limit's name. */
 class QueueLimitsTest {
     private final Stage stage = new Stage();
     private final Scope scope = stage.heap.scope();

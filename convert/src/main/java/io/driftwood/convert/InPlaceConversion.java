@@ -44,7 +44,7 @@ public final class InPlaceConversion {
         if (found.isEmpty()) throw new ConversionException(top + " has no node's data");
         if (found.contains(top))
             throw new ConversionException(top + " is one node's directory, and a cluster is converted as a whole."
-                    + " See Upgrading in docs/operations.md");
+                    + " See docs/operating/upgrading.md");
         var conversion = new InPlaceConversion(converter, nameIfNone);
         try {
             for (Path data : found) conversion.directories.add(converter.lock(data));

@@ -60,6 +60,6 @@ record ReleasedFormat(int version, String commit, boolean checksBackups, String 
                 .filter(format -> format.version == version)
                 .findFirst()
                 .orElseThrow(() -> new ConversionException("the data is in format " + version
-                        + ", which this build can't convert. See Upgrading in docs/operations.md"));
+                        + ", which this build can't convert. See docs/operating/upgrading.md"));
     }
 }

@@ -1,6 +1,6 @@
 /**
  * The collector: a distributed snapshot-at-the-beginning (SATB) mark and sweep, with a local collection in each shard.
- * The rules (G, L and Q) and the argument for them are in docs/collector.md.
+ * The rules (G, L and Q) and the argument for them are in docs/internals/collector.md.
  *
  * <ul>
  *   <li>Here is what its parts share: the barrier, the cycle's replicated state, the tracer, and commands and records.

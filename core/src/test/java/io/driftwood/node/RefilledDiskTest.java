@@ -71,7 +71,7 @@ class RefilledDiskTest {
                         .toList());
     }
 
-    /** docs/operations.md: to move a file out of the directory "counts as one lost disk". */
+    /** docs/operating/failures.md: to move a file out of the directory "counts as one lost disk". */
     @Test
     void norDoesOneThatHasLostTheNewestPartOfItsLog() {
         cluster.kill("n2");

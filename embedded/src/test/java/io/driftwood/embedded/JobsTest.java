@@ -25,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Work through channels, with records and blocking calls, as docs/programming.md shows it. */
+/** Work through channels, with records and blocking calls, as docs/coding/messages.md shows it. */
 @WithDriftwood
 @Timeout(120)
 class JobsTest {

@@ -6,7 +6,7 @@ import io.driftwood.client.typed.TypedTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** All that a replan asks of the heap. The README quotes it. */
+/** All that a replan asks of the heap. The manual quotes it. */
 final class ReplanTransaction {
     private ReplanTransaction() {}
 

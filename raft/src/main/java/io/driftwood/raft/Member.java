@@ -181,7 +181,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private String twoPasts() {
         return "it has TWO PASTS: node " + shared.nodeWithOtherPast()
                 + " knows of other committed entries than this one has."
-                + " It has stopped, and keeps its copy. See 'Two pasts' in docs/operations.md";
+                + " It has stopped, and keeps its copy. See 'Two pasts' in docs/operating/recovery.md";
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class FileFormat {
 
     /** What an operator is told of something that is in another version. */
     public static StorageException refusal(String what, int version) {
-        String see = ". See Upgrading in docs/operations.md";
+        String see = ". See docs/operating/upgrading.md";
         if (version == BEING_CONVERTED)
             return new StorageException(what + " is being converted: finish that with `driftwood convert`" + see);
         String remedy = version < VERSION

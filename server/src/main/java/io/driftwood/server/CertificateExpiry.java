@@ -16,7 +16,7 @@ import java.util.TreeMap;
 final class CertificateExpiry {
     private static final Duration NOTICE = Duration.ofDays(30);
     private static final Duration URGENT = Duration.ofDays(7);
-    private static final String REMEDY = " Replace the certificates: see 'Security' in docs/operations.md.";
+    private static final String REMEDY = " Replace the certificates: see docs/operating/security.md.";
 
     private final Map<String, Instant> ends;
     private final Instant started;

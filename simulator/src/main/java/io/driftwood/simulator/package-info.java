@@ -1,2 +1,2 @@
-/** Runs production nodes and programs in one thread, in virtual time, from a seed. See docs/testing.md. */
+/** Runs production nodes and programs in one thread, in virtual time, from a seed. See simulator/README.md. */
 package io.driftwood.simulator;

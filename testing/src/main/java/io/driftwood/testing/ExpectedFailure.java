@@ -28,6 +28,6 @@ final class ExpectedFailure implements InvocationInterceptor {
             System.out.println("The known bug " + bug + " still shows: " + shown.getMessage());
             return;
         }
-        throw new AssertionError(bug + " no longer shows. Remove @KnownBug, and its line in the README.");
+        throw new AssertionError(bug + " no longer shows. Remove @KnownBug, and its entry in the known issues.");
     }
 }

@@ -14,6 +14,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** The bug's id, as in the README's known issues and journal/bugs. */
+    /** The bug's id, as in the manual's known issues and journal/bugs. */
     String value();
 }

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The totals of a run. docs/torture.md says what each means. */
+/** The totals of a run. torture/README.md says what each means. */
 public final class RunSummary {
     private static final int MAX_EXAMPLES = 20;
 

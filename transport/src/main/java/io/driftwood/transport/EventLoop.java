@@ -307,7 +307,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     /**
-     * The property forces relay groups on or off (docs/routing.md). It gains nothing for a user, since by default they come
+     * The property forces relay groups on or off (wire/ROUTING.md). It gains nothing for a user, since by default they come
      * on when the network calls for them (journal/routing.md). Set it only to test or time them on a quick network.
      */
     @Override

@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /**
  * Each fixed limit that a program or an operator can run into. Errors are worded here, so that every one names its
- * limit and the value, in the words of docs/limits.md. A test holds that table to this list.
+ * limit and the value, in the words of docs/reference/limits.md. A test holds that table to this list.
  */
 public enum Limit {
     OBJECT_BYTES(ObjectLayout.MAX_BYTES, "bytes in an object"),

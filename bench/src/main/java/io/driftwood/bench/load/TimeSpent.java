@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Where some traced replans spent their time. These add up. docs/benchmark.md says what each stage is. */
+/** Where some traced replans spent their time. These add up. bench/README.md says what each stage is. */
 public final class TimeSpent {
     public enum Stage {
         START(0),

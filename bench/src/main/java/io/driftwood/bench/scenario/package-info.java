@@ -1,2 +1,2 @@
-/** Transactions other than the usual replan, each timed in a closed loop beside the order book: see docs/benchmark.md. */
+/** Transactions other than the usual replan, each timed in a closed loop beside the order book: see bench/README.md. */
 package io.driftwood.bench.scenario;

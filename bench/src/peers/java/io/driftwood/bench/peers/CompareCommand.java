@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "driftwood compare",
         sortOptions = false,
         abbreviateSynopsis = true,
-        description = "Finds the highest rate of replans on Driftwood and on its peers. See docs/benchmark.md.")
+        description = "Finds the highest rate of replans on Driftwood and on its peers. See bench/README.md.")
 public final class CompareCommand implements Callable<Integer> {
     private static final String DRIFTWOOD = "driftwood";
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         abbreviateSynopsis = true,
         showDefaultValues = true,
-        description = "Runs YCSB's workloads A, B, C and F on Driftwood and on its peers. See docs/benchmark.md.")
+        description = "Runs YCSB's workloads A, B, C and F on Driftwood and on its peers. See bench/README.md.")
 public final class YcsbCommand implements Callable<Integer> {
     private static final List<String> SYSTEMS = List.of(YcsbLoad.DRIFTWOOD, "hazelcast", "redis");
     private static final List<String> JVM = List.of(

@@ -162,7 +162,7 @@ public final class Coordinator {
             // to.
             if (!hasGoneBack)
                 LOG.error(
-                        "The directory has GONE BACK IN TIME: a node has a later map than its log. It does not serve. See 'Two pasts' in docs/operations.md");
+                        "The directory has GONE BACK IN TIME: a node has a later map than its log. It does not serve. See 'Two pasts' in docs/operating/recovery.md");
             hasGoneBack = true;
         } else {
             serve();

@@ -107,7 +107,7 @@ final class ProblemList {
                     .toArray();
             add(observer + " can't tell whether " + StatusFormat.group(group.id())
                     + " has a leader, since it does not hear from " + StatusFormat.nodes(unheard)
-                    + ". If they are down, it has none: see 'When things fail' in docs/operations.md.");
+                    + ". If they are down, it has none: see 'When things fail' in docs/operating/failures.md.");
             return;
         }
         TreeSet<Integer> waitingFor = new TreeSet<>();

@@ -1,5 +1,5 @@
 /**
- * A shard's side of a transaction. Every member runs all of it, as it applies the log. docs/transactions.md has the rules.
+ * A shard's side of a transaction. Every member runs all of it, as it applies the log. docs/internals/transactions.md has the rules.
  *
  * <ol>
  *   <li>Ahead of need, a program leases blanks for its new objects ({@code BlankLeases}). So a commit holds only final references.

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * How long replans would take in a cluster of any size, on any network. It is a simulation: it has queues, turns and
- * batches, but no stalls of a machine, a disk or a JVM. docs/scaling.md says how well it predicts real runs.
+ * batches, but no stalls of a machine, a disk or a JVM. results/earlier-scaling.md says how well it predicts real runs.
  *
  * <p>Cycles run back to back throughout. Each rate has a warm-up, a steady stretch, a burst, and then the steady rate again. If the
  * last differs from the first, the cluster was not steady, or the burst has tipped it into a worse state.

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Nodes that are started by hand, as docs/operations.md says, with nothing done for them. The first three are the seeds. */
+/** Nodes that are started by hand, as docs/operating/deploying.md says, with nothing done for them. The first three are the seeds. */
 final class Deployment implements AutoCloseable {
     private final Path directory;
     private final int firstPort;

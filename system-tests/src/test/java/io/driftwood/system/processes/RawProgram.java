@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/** A program of three nodes that speaks docs/wire-protocol.md by hand, to send what the client library never would. */
+/** A program of three nodes that speaks wire/README.md by hand, to send what the client library never would. */
 final class RawProgram implements AutoCloseable {
     private final List<Socket> sockets = new ArrayList<>();
     private final int id;

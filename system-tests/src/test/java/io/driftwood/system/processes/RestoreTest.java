@@ -31,7 +31,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Backing up and restoring as docs/operations.md says, and as it says not to. */
+/** Backing up and restoring as docs/operating/backups.md says, and as it says not to. */
 class RestoreTest extends ClusterCase {
     private Commands driftwood() {
         return new Commands(directory());

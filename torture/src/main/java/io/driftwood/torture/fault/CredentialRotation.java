@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Changes both tokens and the certificates under load, as docs/operations.md says. No call may fail. Between the steps it
+ * Changes both tokens and the certificates under load, as docs/operating/security.md says. No call may fail. Between the steps it
  * tries each node's door with what should open it, and with what should not.
  */
 public final class CredentialRotation {

@@ -9,7 +9,7 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.util.function.Predicate;
 
-/** What docs/operations.md says can be done to a healthy cluster with no call failing, done just as it says. */
+/** What docs/operating/maintenance.md says can be done to a healthy cluster with no call failing, done just as it says. */
 public record MaintenanceScenario(Testbed testbed, StatusPoller poller, Recorder recorder) {
     private static final long STEP_LIMIT_MS = 120_000;
 

@@ -6,7 +6,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import java.util.Optional;
 
-/** The cluster grows and shrinks, as docs/operations.md says that it may, while other faults strike. */
+/** The cluster grows and shrinks, as docs/operating/maintenance.md says that it may, while other faults strike. */
 final class ResizeFaults {
     private static final int MAX_EXTRA_NODES = 3;
     private static final int DRAIN_MS = 20_000;

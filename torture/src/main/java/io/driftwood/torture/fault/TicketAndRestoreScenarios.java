@@ -47,7 +47,7 @@ public record TicketAndRestoreScenarios(
         return awaitWhole().shards().stream().map(ClusterStatus.Group::term).toList();
     }
 
-    /** As docs/operations.md says. The programs run on through the backup, so calls are under way in it. */
+    /** As docs/operating/backups.md says. The programs run on through the backup, so calls are under way in it. */
     public void restore() {
         Clock.sleepMs(LOAD_MS);
         whileStopped("backup", testbed::backUp);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class IndexChurn {
     private static final int KEYS = 300;
 
-    /** In a map's life, by docs/limits.md. */
+    /** In a map's life, by docs/reference/limits.md. */
     private static final int MAX_INDEXES = 64;
 
     private static final Index<Pallet, Integer> BY_DOCK = Index.of("dock", Integer.class, Pallet::dock);
