@@ -206,6 +206,8 @@ final class CallTable {
                 "typed compareAndSet",
                 u -> u.scope.compareAndSet(u.item(), Item.COUNT, 1L, 1L),
                 u -> u.scope.compareAndSetAsync(u.item(), Item.COUNT, 1L, 1L));
+        add("typed tx.add", u -> u.scope.update(tx -> tx.add(u.item(), Item.COUNT, 1)));
+        add("typed tx.get of a field", u -> u.scope.update(tx -> tx.get(u.item(), Item.COUNT)));
         add("typed getAndAdd", u -> u.scope.getAndAdd(u.item(), Item.COUNT, 1));
         add(
                 "typed transact",
