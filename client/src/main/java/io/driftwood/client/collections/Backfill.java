@@ -40,10 +40,7 @@ final class Backfill {
     /** Most comparisons need only the number, which saves a miss in the processor's cache. */
     private record Sortable(long start, Entry entry) implements Comparable<Sortable> {
         static Sortable of(Entry entry) {
-            long start = 0;
-            for (int i = 1; i <= Long.BYTES; i++)
-                start = (start << Byte.SIZE) | (i < entry.key().length ? entry.key()[i] & 0xFF : 0);
-            return new Sortable(start, entry);
+            return new Sortable(Keys.head(entry.key()), entry);
         }
 
         @Override
@@ -63,7 +60,9 @@ final class Backfill {
     static void putAll(Merger index, List<Entry> unsorted) {
         Sortable[] all = unsorted.stream().map(Sortable::of).toArray(Sortable[]::new);
         Arrays.parallelSort(all);
-        List<Entry> sorted = Arrays.stream(all).map(Sortable::entry).toList();
+        // A key comes twice if its leaf in the map was merged with the next while the build was passing.
+        List<Entry> sorted = new ArrayList<>(all.length);
+        for (int i = 0; i < all.length; i++) if (i == 0 || all[i - 1].compareTo(all[i]) != 0) sorted.add(all[i].entry);
         int each = Math.max(MIN_LANE_ENTRIES, sorted.size() / MAX_LANES + 1);
         List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
         for (int to = sorted.size(); to > 0; to -= each) {
@@ -138,7 +137,7 @@ final class Backfill {
             if (next == end || !leaf.covers(entries.get(next).key())) continue;
             int from = next;
             next = firstNotBelow(leaf.high(), from + 1, end);
-            List<Entry> merged = merge(leaf.entries(), entries.subList(from, next));
+            List<Entry> merged = merge(leaf.entries(), from, next);
             if (leaf.tag() != Indexes.BUILDING || merged.size() == leaf.size()) continue;
             filled.add(leaf);
             contents.add(merged);
@@ -147,15 +146,17 @@ final class Backfill {
         return changes.refill(filled, contents).thenApply(written -> reached);
     }
 
-    /** Of those with one key, it keeps the leaf's own. */
-    private static List<Entry> merge(List<Entry> own, List<Entry> more) {
-        List<Entry> merged = new ArrayList<>(own.size() + more.size());
-        int next = 0;
-        for (Entry entry : more) {
-            while (next < own.size() && !Keys.isBelow(entry.key(), own.get(next).key())) merged.add(own.get(next++));
-            if (merged.isEmpty() || !Arrays.equals(merged.get(merged.size() - 1).key(), entry.key())) merged.add(entry);
+    /** Of two with one key, it keeps the leaf's own. It looks at few of the others, which lie all over the Java heap. */
+    private List<Entry> merge(List<Entry> own, int from, int end) {
+        List<Entry> merged = new ArrayList<>(own.size() + end - from);
+        int next = from;
+        for (Entry kept : own) {
+            int above = firstNotBelow(kept.key(), next, end);
+            merged.addAll(entries.subList(next, above));
+            merged.add(kept);
+            next = above < end && Arrays.equals(entries.get(above).key(), kept.key()) ? above + 1 : above;
         }
-        merged.addAll(own.subList(next, own.size()));
+        merged.addAll(entries.subList(next, end));
         return merged;
     }
 

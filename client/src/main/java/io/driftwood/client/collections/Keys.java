@@ -22,6 +22,13 @@ final class Keys {
         return ORDER.compare(key, bound) < 0;
     }
 
+    /** The first bytes after the level. Keys of one level whose heads differ are in the order of those, as unsigned numbers. */
+    static long head(byte[] key) {
+        long head = 0;
+        for (int i = 1; i <= Long.BYTES; i++) head = (head << Byte.SIZE) | (i < key.length ? key[i] & 0xFF : 0);
+        return head;
+    }
+
     /** The same place, one level up. */
     static byte[] raised(byte[] key) {
         byte[] above = key.clone();

@@ -73,10 +73,8 @@ final class MapLoader<V> {
     private record Item<V>(long prefix, EntryWrite<V> write, int bytes) implements Comparable<Item<V>> {
         static <V> Item<V> of(EntryWrite<V> write) {
             byte[] key = write.key();
-            long prefix = 0;
-            for (int i = 1; i <= Long.BYTES; i++) prefix = (prefix << 8) | (i < key.length ? key[i] & 0xFF : 0);
             return new Item<>(
-                    prefix,
+                    Keys.head(key),
                     write,
                     key.length + Objects.requireNonNull(write.encoded()).sizeBytes());
         }

@@ -58,7 +58,7 @@ record Source(
     /**
      * An object whose references are all values, and perhaps some of those too.
      *
-     * @param isSettled whether it and all of those are known to have been so at one instant
+     * @param isSettled whether each of those is known to have been so while the object pointed to it
      */
     record Page(View view, List<@Nullable View> values, boolean isSettled) {
         Page(View view) {
