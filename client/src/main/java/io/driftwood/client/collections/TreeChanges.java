@@ -226,8 +226,8 @@ final class TreeChanges implements Deferred {
         if (!tx.withdrawLookUps(leaf, there.size())) return completedFuture(false);
         return merger.splitter
                 .makeRoom(source, leaf, first.key)
-                .thenCompose(isSplit -> Parts.all(there.stream().map(each -> lookUpAgain(each, isSplit))))
-                .thenApply(done -> true);
+                .thenCompose(isSplit -> Parts.all(there.stream().map(each -> lookUpAgain(each, isSplit)))
+                        .thenApply(done -> isSplit));
     }
 
     private CompletableFuture<Void> lookUpAgain(Change change, boolean isSplit) {
