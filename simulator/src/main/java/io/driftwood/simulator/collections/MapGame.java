@@ -45,7 +45,7 @@ final class MapGame<V extends Record> implements Game {
 
         /** For a run in which readers chase values that lie away from their keys, and keep changing keys (X8). */
         static List<Integer> chaseWeights() {
-            return weightsOf(List.of(GET, GET, GET, GET, PUT_HANDLE, MOVE, MOVE, MOVE, SCAN));
+            return weightsOf(List.of(GET, GET, GET, GET, PUT_HANDLE, MOVE, MOVE, MOVE, MOVE, SCAN, SCAN, SCAN, SCAN));
         }
 
         /** For a run in which every build of an index is overtaken by writers (B6). */
