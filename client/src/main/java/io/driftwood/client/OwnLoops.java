@@ -64,7 +64,7 @@ final class OwnLoops {
             Engine made = new Engine(options, loop, loop, loop::wake, loop, beside);
             loop.onRefused(made.program::turnedAwayBy).onUnresolved(made.program::unresolved);
             loop.pollWhile(made.waiters::isWorthPolling);
-            if (options.lingerNs == Options.ADAPTIVE) loop.spaceTurns(made.program::lingerNs);
+            if (options.lingerNs == Options.ADAPTIVE) loop.spaceTurns(() -> made.program.lingerNs(made.all.onDuty()));
             else loop.spaceTurns(() -> made.program.isBusy() ? options.lingerNs : 0);
             engine = made;
             return made;

@@ -268,8 +268,8 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link ShardSessions#lingerNs}. */
-    public long lingerNs() {
-        return sessions.lingerNs();
+    public long lingerNs(int loops) {
+        return sessions.lingerNs(loops);
     }
 
     public void readClock() {

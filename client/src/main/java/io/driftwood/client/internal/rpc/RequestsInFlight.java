@@ -46,9 +46,11 @@ final class RequestsInFlight {
     /**
      * How far apart the loop's turns should be. A packet costs both ends far more than a request in it does. Round trips lengthen as
      * the nodes get busy, so they are then sent fewer and larger packets.
+     *
+     * @param loops how many of the program's share its work, each with about as much in flight
      */
-    long lingerNs() {
-        long byCountNs = Math.max(0, count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
+    long lingerNs(int loops) {
+        long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
         return Math.min(MAX_LINGER_NS, Math.min(byCountNs, meanRoundTripNs / LINGERS_IN_A_ROUND_TRIP));
     }
 }

@@ -9,8 +9,11 @@ public final class LoopDemand {
 
     /** The share of their time that the loops in use must be busy for another to be added. */
     private static final double CROWDED = 0.8;
-    /** The most that one fewer would be, for one to be given up. They will do better than that, with their larger batches. */
+    /** The most that one fewer would be, for one to be given up. */
     private static final double ROOMY = 0.7;
+
+    /** About this much of a busy loop's time goes on its turns and packets, however little is in them. One fewer saves that. */
+    private static final double UPKEEP = 0.25;
 
     /** One period may be a pause of the whole JVM, or a burst. */
     private static final int PERIODS_TO_GROW = 2;
@@ -38,7 +41,7 @@ public final class LoopDemand {
         if (crowdedPeriods == PERIODS_TO_GROW) return startAgainWith(inUse + 1);
         busySum += busy;
         if (++periods < PERIODS_TO_SHRINK) return inUse;
-        return startAgainWith(busySum / periods < ROOMY * (inUse - 1) ? inUse - 1 : inUse);
+        return startAgainWith(busySum / periods - UPKEEP < ROOMY * (inUse - 1) ? inUse - 1 : inUse);
     }
 
     private int startAgainWith(int wanted) {

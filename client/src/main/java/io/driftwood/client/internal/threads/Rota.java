@@ -11,7 +11,7 @@ public final class Rota<T> {
 
     private volatile List<T> members;
     private volatile List<T> shifts;
-    private int onDuty = 1;
+    private volatile int onDuty = 1;
     private int lastMoved;
     /** In the middle of a cache line of its own, since every thread writes it. If they race, a loop merely gets two scopes in a row. */
     private final int[] turn = new int[32];

@@ -21,16 +21,26 @@ class RequestsInFlightTest {
     void aProgramWithFewNeverLingersHoweverSlowTheyAre() {
         inFlight.measured(1024, 5_000_000);
         inFlight.sent(32);
-        assertEquals(0, inFlight.lingerNs());
+        assertEquals(0, inFlight.lingerNs(1));
+    }
+
+    @Test
+    void loopsThatShareALoadLingerAsOneWould() {
+        inFlight.measured(1024, 5_000_000);
+        inFlight.sent(30);
+        long shared = inFlight.lingerNs(2);
+        inFlight.sent(30);
+        assertEquals(inFlight.lingerNs(1), shared);
+        assertTrue(shared > 0);
     }
 
     @Test
     void manyLingerForAQuarterOfTheirRoundTripUpToALimit() {
         inFlight.sent(1000);
         inFlight.measured(1024, 200_000);
-        assertEquals(50_000, inFlight.lingerNs());
+        assertEquals(50_000, inFlight.lingerNs(1));
         inFlight.measured(1024, 50_000_000);
-        assertEquals(400_000, inFlight.lingerNs());
+        assertEquals(400_000, inFlight.lingerNs(1));
     }
 
     @Test
@@ -38,6 +48,6 @@ class RequestsInFlightTest {
         inFlight.sent(1000);
         inFlight.measured(1024, 200_000);
         inFlight.measured(1, 3_000_000_000L);
-        assertTrue(inFlight.lingerNs() < 55_000);
+        assertTrue(inFlight.lingerNs(1) < 55_000);
     }
 }

@@ -21,6 +21,14 @@ class LoopDemandTest {
     }
 
     @Test
+    void twoLoopsThatAreEachUnderHalfBusyBecomeOne() {
+        assertEquals(2, after(200, 1.3));
+        assertEquals(2, after(200, 1.0));
+        for (int i = 0; i < 40 && inUse == 2; i++) after(1, 0.9);
+        assertEquals(1, inUse);
+    }
+
+    @Test
     void neitherABurstNorALullChangesAnything() {
         assertEquals(1, after(1, 5));
         assertEquals(1, after(1, 0.2));
