@@ -1,6 +1,5 @@
 package io.driftwood.bench;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.driftwood.admin.CommandException;
 import io.driftwood.bench.load.Worker;
 import io.driftwood.client.Options;
@@ -8,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 public final class PlannerProcesses implements AutoCloseable {
     /** For a process that will do little, and need not take all of its heap at the start. */
     static final String LITTLE_MEMORY = "-XX:-AlwaysPreTouch";
+
+    /**
+     * Only the replans in flight survive a collection, so it pauses for a millisecond or two. The barriers of a concurrent collector
+     * cost a planner more than that (journal/client-cost.md).
+     */
+    private static final List<String> COLLECTOR =
+            List.of("-XX:+UseParallelGC", "-Xmn700m", "-XX:MaxTenuringThreshold=1");
 
     private static final Duration EXIT_PATIENCE = Duration.ofSeconds(20);
 
@@ -41,7 +46,7 @@ public final class PlannerProcesses implements AutoCloseable {
             command.addAll(jvmOptions());
             if (options.plannerLoops > 1) command.addAll(jvmOptionsFor(options.plannerLoops));
             if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
-                command.add(collector());
+                command.addAll(COLLECTOR);
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), PlannerProcesses.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
@@ -88,17 +93,6 @@ public final class PlannerProcesses implements AutoCloseable {
     static Options connection(List<String> seeds, @Nullable Path credentials) {
         Options options = Options.seeds(seeds);
         return credentials == null ? options : options.credentials(credentials);
-    }
-
-    /** Neither pauses for long. Shenandoah costs a planner far less (journal/planner-cpu.md), but some JDKs lack it. */
-    private static String collector() {
-        try {
-            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .getVMOption("ShenandoahGCMode");
-            return "-XX:+UseShenandoahGC";
-        } catch (IllegalArgumentException absent) {
-            return "-XX:+UseZGC";
-        }
     }
 
     static List<String> jvmOptions() {
