@@ -66,3 +66,35 @@ In the run with 90 ms, which had no linger and a warm JIT, the socket's writes t
 - **One object for a transaction.** An attempt still has about twenty. Their constructors and the futures between them are about a tenth of the bytes allocated. Handles, views and records, which the API hands out, are nearly a fifth.
 - **Reading roots from the open transactions' replies,** in place of a root set. `RootSet.add` has 1.5% of a planner's time, and 3% of its bytes.
 - **Writing puts straight into the frame.** Puts must ascend by blank, which is known only at the commit, so each image is copied into the request, and that into the frame. Requests' buffers are 7% of the bytes.
+
+## A second pass
+
+The cost of a replan swings by half with what else the host is doing. So a scratch program ran three builds at once against one cluster, each at 36,000 replans a second in turns of about 44, and moved them to each other's cores
+three times a second. The figures are the loop's µs for a replan, the kernel's included, over 15 s. They are single runs on a crowded machine: compare only within a row, and take 2% for noise.
+
+| change | without | with | |
+|---|--:|--:|---|
+| A read and a commit are each their own future, in place of a chain of six objects; lists get their arrays when first used (18718a79) | 8.99 | 8.83 | kept |
+| An image's references are held in one step, and blanks are exported past the filter of repeats, which missed the cache (b8e4cbd1) | 8.83 | 8.51 | kept |
+| A reply first touches the objects of all its requests, so that the misses overlap (d39a28ff) | 9.50; 11.87 | 9.12; 11.59 | kept |
+| The same by `Unsafe`, reading all 2.4 KB from where a replan's objects begin | 11.09 | 9.80 | only a bound. It reads past the ends of objects |
+| **The serial collector** in place of Shenandoah | 10.51 | 9.50 | |
+| The parallel one in place of the serial | 9.98 | 10.30 | kept, since it can use a planner's two cores. It pauses for 1.3 ms, where the serial one with the default tenuring took 11 |
+| A young generation of 6 MB, to stay in the cache | 9.62 | 11.00 | lost |
+| `AllocatePrefetchInstr=3` | 12.26 | 11.72 | kept |
+| The JIT's default inlining | 11.09 | 10.77 | not taken: it compiles for a third longer |
+| No AVX-512, and no compact headers | 9.62 | 9.98 | lost |
+| Fewer passes over the new objects, a sort with no branches, a smaller filter and a shorter way to a type's number | 10.21 | 9.98 | not worth its lines |
+| 8 KB more garbage for each replan, on purpose | 12.26 | 13.33 | |
+
+**Wrong guess:** that garbage and its misses are most of the cost. A replan makes 8.9 KB. To double that costs 9%, and to fetch all of it ahead saves 12%. So the three things under "Not built" above, which together would remove about a quarter of the bytes, were
+left again, and so was reporting blanks by word and mask: scanning all the roots takes 1%. What remains is instructions, spread evenly: of a loop's time, sockets have 18%, the example's own code 17%, and the library 60%.
+The floor's client has no handles, records, futures or locks, and I saw no way to its 2.7 µs that keeps those.
+
+**A planner that has stalled now catches up at its usual pace** (2226409b), as was tried above. It offers all that is due only if it has gained nothing in 100 ms. It begins 16 replans in a turn for each node, not 12. Neither was timed alone.
+
+**Overload is still dear.** A refused replan costs a third of one that is done, since it has been begun. Two planners that could do about 250,000 a second were offered 450,000 for 6 s, and fell to 23,000. Their collector paused for up to 240 ms meanwhile.
+They were back to normal 4 s after it. With Shenandoah they fell to 45,000, and had not recovered in 6 s.
+
+**The machinery stays in the public package,** where it is package-private. Nearly every such class makes a `Ref`, a `View` or one of the public exceptions, and is made by a public class. To move it would make a cycle of packages, and make public the
+constructors by which a handle could be forged.
