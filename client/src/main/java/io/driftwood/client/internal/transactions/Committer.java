@@ -265,20 +265,6 @@ public final class Committer {
             if (contender != null && !abandoned) contender.withdraw();
         }
 
-        /**
-         * X5. A lock's holder is often a rival for the home's objects too. If it has won there, this commit would wait for its delivery, prepare
-         * again and then lose, holding its other locks all the while. The home's guards alone are a read, which tells that at once.
-         */
-        private void recheckHome() {
-            List<Access> guards = plan.portionOf(plan.home).guards();
-            if (guards.isEmpty() || rootSet.isReleased()) return;
-            Request check = new GuardCheck(plan.home, guards, conflict -> {
-                // X6: once the deciding write has left, only its own answer may end the commit.
-                if (unanswered > 0) failedAt(plan.home, conflict);
-            });
-            dispatcher.submit(check, deadlineNs);
-        }
-
         private boolean hasTurn() {
             return contender != null && contender.hasTurn();
         }
@@ -481,9 +467,7 @@ public final class Committer {
             @Override
             protected boolean mayWaitForLocks(long rank) {
                 hasMetLocks = true;
-                boolean waits = super.mayWaitForLocks(rank);
-                if (waits) recheckHome();
-                return waits;
+                return super.mayWaitForLocks(rank);
             }
 
             @Override
