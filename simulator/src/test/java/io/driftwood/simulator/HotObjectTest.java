@@ -2,15 +2,19 @@ package io.driftwood.simulator;
 
 import static io.driftwood.simulator.world.World.MS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.AsyncScope;
+import io.driftwood.client.ConflictException;
 import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +142,28 @@ class HotObjectTest {
         return program.visit(tx, program.cells, true);
     }
 
+    @Test
+    void aCommitDoesNotWaitForRoomToPrepareWhileItHoldsSomeElsewhere() {
+        try (var scene = new ContentionScene(3, MS, 1)) {
+            List<Ref> cells = scene.program.cells;
+            Function<List<Ref>, CompletableFuture<Integer>> addToEach =
+                    some -> heap(scene).transactOnce(tx -> {
+                        some.forEach(cell -> tx.add(cell, 0, 1));
+                        return completedFuture(0);
+                    });
+            // The home hears nothing, so these stay prepared on the third shard.
+            scene.net.drop(frame ->
+                    frame.group() == 1 && (frame.type() == MessageType.WRITE || frame.type() == MessageType.INQUIRE));
+            for (int i = 0; i < Limit.PREPARED_TRANSACTIONS.max(); i++) {
+                var _ = addToEach.apply(List.of(cells.get(0), cells.get(2)));
+            }
+            scene.world.runFor(1000 * MS);
+
+            Throwable failure = scene.await(addToEach.apply(cells).handle((_, thrown) -> thrown));
+            assertInstanceOf(ConflictException.class, failure);
+        }
+    }
+
     /** The order is booked twice at once. The loser finds the vessel full, but there never was an unbooked order beside a full vessel. */
     @Test
     void aRefusalThatRestsOnAStaleReadingIsNotBelieved() {
@@ -184,7 +210,7 @@ class HotObjectTest {
             assertTrue(hasPaused.get() && !booking.isDone());
             scene.await(addToBoth.apply(-1));
             scene.program.process.resume();
-            assertEquals(2, scene.await(booking));
+            assertEquals(2, assertDoesNotThrow(() -> scene.await(booking)));
         }
     }
 

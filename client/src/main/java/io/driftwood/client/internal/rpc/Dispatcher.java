@@ -384,7 +384,8 @@ public final class Dispatcher implements OutcomeHandler {
             case OUT_OF_BOUNDS -> fail(request, outOfBounds(request, in));
             case BUSY -> {
                 String why = in.hasMore() ? ": " + in.string() : "";
-                retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
+                if (!why.isEmpty() && !request.mayWaitAtLimit()) decline(request, outcome);
+                else retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
             }
             case CHANNEL_FULL -> {
                 String why = "the channel is full" + (in.hasMore() ? ", at its capacity of " + in.i64() : "");

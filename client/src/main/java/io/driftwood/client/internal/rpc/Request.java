@@ -181,6 +181,11 @@ public abstract class Request {
         return mayWait();
     }
 
+    /** X5: whether it is to be tried again when the shard has reached one of its limits, such as that on prepared transactions. */
+    protected boolean mayWaitAtLimit() {
+        return true;
+    }
+
     /** X9: what it claims of an object that it keeps finding locked. */
     protected ClaimedUse claimedUse(long object) {
         return writes ? ClaimedUse.WRITE : ClaimedUse.READ;

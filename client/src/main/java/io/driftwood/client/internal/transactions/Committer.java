@@ -323,6 +323,7 @@ public final class Committer {
                     patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
                     failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
                 }
+                case BUSY -> failed(new CallFailure(Kind.CONFLICT, "shard " + shard + " had no room for more locks"));
                 case CLAIMED -> failedAt(shard, Contention.QUEUEING);
                 default ->
                     failedAt(
@@ -461,6 +462,15 @@ public final class Committer {
                     CommitWriter.prepare(beginWrite(), number, plan.home, patienceGivenMs, hasTurn());
                 else CommitWriter.commit(beginWrite(), false);
                 writeChanges(encoder);
+            }
+
+            /**
+             * X5. A shard has room for only so many prepares. If commits waited for that while they held it elsewhere, every shard's would fill
+             * with commits that are half prepared, and none could end.
+             */
+            @Override
+            protected boolean mayWaitAtLimit() {
+                return prepared.isEmpty();
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
