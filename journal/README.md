@@ -32,7 +32,9 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Pools of blanks](blank-pools.md) | Every new object takes a leased blank, and a commit that finds none sends a lease of its own | One refill for all could not tell which waiter fits on a full shard |
 | [Reads with no term check](unchecked-reads.md) | A transaction that will write checks a leader's term only once for each report | To the collector a stale reply is then a slow one, so no reference has to be confined |
 | [What is left of applying and reading](apply-and-read-misses.md) | Prefetch blanks too | A third of each is waiting for memory, and the rest is flat |
-| [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Only the shard's half is built |
+| [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Over 14,000 commits a second on one vessel, from 56 |
+| [Queueing inside the program](own-queues.md) | A loser waits in its own loop, and the shard that it lost at becomes the home | 256 callers of a counter make 2 attempts for each commit, from 52 |
+| [A replan that books](booking-replan.md) | It commits in two rounds, and never waits for room to prepare while it holds some | The aim of 10 ms is missed |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |

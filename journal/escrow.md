@@ -1,7 +1,7 @@
 # Adds within bounds
 
 **Decision.** A participant that only adds to an object puts each add in an escrow for its field (X10). An add is let in if every bound holds whichever of the pending adds commit.
-Only the shard's half exists. The client has no call for it yet, so **nothing is measured.**
+The call is `tx.add`. With 1 ms each way, [one vessel takes over 14,000 commits a second](booking-replan.md), where a read and a write took 56.
 
 **The problem.** Replans that book on four hot vessels ran at 434 a second, since an exclusive lock is held for two rounds.
 
@@ -20,4 +20,25 @@ The plain `ADD` returns the old value, so it is a reader, and waits. A prepared 
 
 **Tests.** `EscrowTest` checks each add against one serial number at its commit point. The fuzzer's model tries every subset of the pending adds, in exact arithmetic.
 
-**Left for the client.** `OUT_OF_BOUNDS` is a read of the field, so it counts only if the transaction's other reads validate (X8). A plain read that keeps meeting adds should claim the object, as a plain write does.
+## The client's half
+
+**A refusal is a reading.** "The vessel is full" must have been so at an instant when all else that the body read was so too.
+
+| option | |
+|---|---|
+| Believe it | An order that is booked twice at once is told that there is no room, when its own booking has the room. The planted bug `full-vessel-believed` |
+| Validate the other readings afterwards | They may have changed and changed back (`bounds-not-proved`) |
+| Read the field, and validate that too | It must wait for all pending adds, on the very vessel that has most |
+| Validate with an add of nothing, within the opposite bounds | It fails on an older record that lacks the field, and is always logged |
+| **The same as a guard, `EXPECT_WITHIN`** | It waits only if pending adds could change the answer |
+
+**Four things would each have made adders exclude each other again,** and were changed:
+
+- A claim was to read or to write, so one reader's claim sent every adder to the queue, for a turn each. Now it names the longs that it reads and adds to.
+- A typed write checks its object's type, which took a shared lock. A type never changes, so that takes none.
+- A write to a field that a later version has added comes with a `GROW`, which locked the object even if it changed nothing.
+- To read two longs of an object locked them all.
+
+**A read claims** only when it meets one lock's holder after another. One that waits for a single holder would gain nothing by it.
+
+**Left.** A lock that is not an add's is still on the whole object. So a reader of one field can wait for, or lose to, a prepared write of another, though it never fails to validate because of it.

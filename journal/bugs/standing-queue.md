@@ -52,6 +52,8 @@ Shorter turns were then built, and tried on 2,123 calls with no fault, in six se
 None was kept, since even all together keep no promise. That takes turns of about half the length. But of a turn's 105 ms or so, by arithmetic, about 80 are the prepare, the decision and its delivery,
 each a pass through a log. The next in line could overlap those only by reading what is not decided, and then a body could see what never was. And for any length of turn there is a rate that is too high.
 
+[Queues inside each program](../own-queues.md) came later. With them more callers no longer slow an object down. In this scene, over four seeds, they took the median from 1,135 ms to 528, and two programs' refusals from 92 to 33. The longest waits are as they were.
+
 **Tests.** `LedgerWaitsTest` passes with writes of 13 ms, and is expected to fail with 30.
 
 **Cost.** None.
