@@ -41,8 +41,7 @@ public record CallTimer(Driftwood heap, Duration length, PrintWriter out) {
         try (CallData data = new CallData(heap, size)) {
             for (Row row : new CallTable().rows) {
                 if (!isWanted.test(row.name())) continue;
-                // This makes the data that the row needs.
-                once(data, row.blocking());
+                makeData(data, row);
                 once(data, row.tidy());
                 for (int callers : row.isPass() ? List.of(1) : crowds) {
                     time(data, row, "blocking", callers, Cell::block);
@@ -50,6 +49,15 @@ public record CallTimer(Driftwood heap, Duration length, PrintWriter out) {
                     if (call != null) time(data, row, "futures", callers, cell -> cell.chain(call));
                 }
             }
+        }
+    }
+
+    /** The first call makes what it needs. If it does so in a transaction's body, that may outlast its deadline. */
+    private static void makeData(CallData data, Row row) {
+        try {
+            once(data, row.blocking());
+        } catch (RefusedException tookTooLong) {
+            once(data, row.blocking());
         }
     }
 
