@@ -107,6 +107,9 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [One budget for a node's memory](memory-budget.md) | Fixed shares for all that peers make a node hold; replies count against their shard | 4,500 bytes from a stranger ended a node, and one batch from each of 200 programs ended it at every restart |
 | [The client's layers](client-layers.md) | Five layers, which reach upward only through four small interfaces | One cycle of 23 classes became none of over five, and 2,000 seeds ran exactly as before |
 | [Maps, sorted maps and indexes](collections.md) | One B+ tree with fence keys for all three; a shard searches a node, and the rest is transactions | Reads on YCSB are about three times as quick, and going through a map hundreds of times |
+| [Many writers at the end of a tree or a list](busy-ends.md) | Locks on keys, overfilled leaves and shared splits; a page chooses each append's field | Among 64 callers a put by the time takes 5 requests, from 53, and an append 1, from 108 |
+| [Building an index beside its writers](building-indexes.md) | Sorted runs, with tombstones from the writers; the heap names an index's component | A tenth of the requests, and writers that have not declared such an index go on |
+| [Timing every call](timing-calls.md) | One table of calls, with the requests for each; scans in slices, validated a leaf at a time | It showed a range of ten at 91 requests, and a collapse at 256 callers |
 | [Delegated roots](delegated-roots.md) | A name is looked up once; a removal first has every shard log a recall, whose count each reply carries | A `get` by name takes one request, from two, and a `put` one, from three |
 | [Many keys at once](many-keys.md) | A map's calls are written once, with futures; a loader sorts, cuts leaves first, and fills each once | A hundred keys take one round of reads, and a loaded entry a twentieth of a request |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
