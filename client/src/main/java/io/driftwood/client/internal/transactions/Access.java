@@ -332,7 +332,7 @@ public sealed interface Access {
     record Append(long object, int counter, long stored) implements Access {
         @Override
         public long fields() {
-            return 0;
+            return longBit(counter);
         }
 
         @Override
