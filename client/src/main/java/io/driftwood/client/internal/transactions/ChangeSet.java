@@ -72,9 +72,10 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return false;
     }
 
-    /** The tables of which it has read only that some keys are absent. */
+    /** The tables of which it has read only that some keys are absent, and the pages that it appends to unread. */
     Set<Long> tablesOfNewKeys() {
         Set<Long> tables = new HashSet<>();
+        for (Access write : writes) if (write instanceof Access.Append) tables.add(write.object());
         for (Access read : reads) if (isOfAbsentKey(read)) tables.add(read.object());
         for (Access read : reads) if (!isOfAbsentKey(read)) tables.remove(read.object());
         return tables;
