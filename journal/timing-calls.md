@@ -19,7 +19,7 @@ which by itself takes two requests off a write, and one off each leaf of a scan.
 | a put at the end of an index | 183 | 2,430 | 53 | 5.1 |
 | a list's `add` | 611 | 30,918 | 108 | 1.06 |
 | `append` in a transaction | | 20,551 | | 2.2 |
-| `add` in a transaction | 428 | **249** | 8.2 | **60** |
+| `add` in a transaction | 428 | | 8.2 | 6.7 |
 | ten entries of a sorted map | 920 | 1,522 | 91 | 9.8 |
 | *for each entry, with one caller:* `forEach` | 41,657 | 670,995 | 0.15 | 0.03 |
 | the same in eight slices | | 1,081,027 | | 0.03 |
@@ -28,7 +28,8 @@ which by itself takes two requests off a write, and one off each leaf of a scan.
 
 A warm build of 500,000 entries reached 199,000 a second on those cores. The aim was 500,000, on cores of its own, which has yet to be timed.
 
-`add` in a transaction is worse. It was at 67 requests before losers queued inside their program, too. It is not traced. My guess is that it now sends a `GROW` each time on the first page, or that the rows before it now leave a far longer list.
+That run had `add` in a transaction at 60 requests, since an append changed no field as far as a program's own queues knew. Timing the mend, on a new list, then showed `append` at 24:
+those that lost as the first page grew had gone on to claim it. They now queue no sooner than the writers of new keys do.
 
 ## What else the whole table showed
 
