@@ -29,7 +29,8 @@ which by itself takes two requests off a write, and one off each leaf of a scan.
 A warm build of 500,000 entries reached 199,000 a second on those cores. The aim was 500,000, on cores of its own, which has yet to be timed.
 
 That run had `add` in a transaction at 60 requests, since an append changed no field as far as a program's own queues knew. Timing the mend, on a new list, then showed `append` at 24:
-those that lost as the first page grew had gone on to claim it. They now queue no sooner than the writers of new keys do.
+those that lost as the first page grew had gone on to claim it. To have them queue no sooner than the writers of new keys did not help by itself (29).
+To let those that do claim share one turn brought it to 2.3 among 64 callers, and 2.6 among 256.
 
 ## What else the whole table showed
 

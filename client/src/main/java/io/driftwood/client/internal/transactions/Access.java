@@ -330,6 +330,12 @@ public sealed interface Access {
 
     /** X13: stores a reference after those that a long counts, and counts it. */
     record Append(long object, int counter, long stored) implements Access {
+        /** Appends that have come to claim their page share one turn there. */
+        @Override
+        public ClaimedUse use() {
+            return ClaimedUse.addTo(counter);
+        }
+
         @Override
         public long fields() {
             return longBit(counter);
