@@ -112,6 +112,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Timing every call](timing-calls.md) | One table of calls, with the requests for each; scans in slices, validated a leaf at a time | It showed a range of ten at 91 requests, and a collapse at 256 callers |
 | [Delegated roots](delegated-roots.md) | A name is looked up once; a removal first has every shard log a recall, whose count each reply carries | A `get` by name takes one request, from two, and a `put` one, from three |
 | [Many keys at once](many-keys.md) | A map's calls are written once, with futures; a loader sorts, cuts leaves first, and fills each once | A hundred keys take one round of reads, and a loaded entry a twentieth of a request |
+| [YCSB through one connection](ycsb-by-name.md) | Several loops, and a hashed map's first splits at the shards' borders | Twice the earlier rate, but 0.7 to 1.2 times Hazelcast's, where the aim was two |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Ordinary types](ordinary-types.md) | Tagged bytes in one field, with handles in a list beside it; annotations rename and retire | All 13 types that a new user tried had been refused |
 | [Older writers](older-writers.md) | Merge a write with the value that it replaces, or refuse it; a guard on the shard keeps a flat put at one round trip | An older program's `update` erased two added fields, and an object was freed |

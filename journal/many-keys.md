@@ -28,4 +28,7 @@ To build leaves from the bottom up, outside the tree, would work only for an emp
 
 The first version did 170,000 entries a second, with the client and four nodes on four cores. Two fifths of the loop's time went on searches of the skip list in which a transaction kept its keys, so that is now a hash table, and a leaf's changes are merged in one pass.
 
-**What is left.** A run that is much smaller than the map gives each leaf only a key or two, and then costs a look-up and a rewritten leaf for each. Merging runs from disk would mend that. A map with indexes is loaded 96 entries at a time, in one lane.
+On a quiet machine, with four nodes on eight cores and the client on eight others, a million small entries went into a new map at 534,000 and 552,000 a second with up to four loops, and at 375,000 with one.
+That is `./driftwood calls --only 'map load' --sizes 1000000 --client-loops 4 --node-cores 0-7`, at `aa523364`. The hash table was not timed by itself.
+
+**What is left.** The simulator plays the futures, `getAll` and a transaction's `putAll`, but not the loader. A run that is much smaller than the map gives each leaf only a key or two, and then costs a look-up and a rewritten leaf for each. Merging runs from disk would mend that. A map with indexes is loaded 96 entries at a time, in one lane.

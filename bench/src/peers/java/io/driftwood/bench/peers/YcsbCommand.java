@@ -47,7 +47,7 @@ public final class YcsbCommand implements Callable<Integer> {
     private int threads = 64;
 
     @Option(names = "--loops", paramLabel = "N", description = "The most that Driftwood's one connection may use.")
-    private int loops = 2;
+    private int loops = 3;
 
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Of workload F, before the others.")
     private int warmUpS = 15;
