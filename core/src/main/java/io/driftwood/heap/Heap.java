@@ -235,13 +235,18 @@ public final class Heap {
 
     /** Makes from 1 to {@code most} blanks of one word. The caller has asked {@link #leasable}. */
     public RefWord lease(int sizeClass, int most) {
-        // This is short enough to be inlined, so that its result need not be allocated.
+
         long mask = leaseSlots(sizeClass, most);
-        int word = slots.openWord(sizeClass);
+        int word = leasedWord(sizeClass);
         return new RefWord(word, generationOf(word), mask);
     }
 
-    private long leaseSlots(int sizeClass, int most) {
+    public int leasedWord(int sizeClass) {
+        return slots.openWord(sizeClass);
+    }
+
+    /** As {@link #lease}, with no garbage. It returns slots of the {@link #leasedWord}. */
+    public long leaseSlots(int sizeClass, int most) {
         check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
         int room = SizeClasses.cellBytes(sizeClass);
         boolean opensWord = !slots.hasOpenWord(sizeClass);

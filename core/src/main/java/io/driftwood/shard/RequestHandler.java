@@ -195,7 +195,9 @@ final class RequestHandler {
 
     private void stamp(ClientConnection client, boolean toWrite, Writer frame) {
         LogPosition committed = group.committed();
-        header.set(group.term(), new Milestone(committed.past(), committed.index()));
+        Milestone reached = header.committed();
+        if (reached.index() != committed.index()) reached = new Milestone(committed.past(), committed.index());
+        header.set(group.term(), reached);
         ClientSession session = state.sessions.get(client.id);
         header.writing(session == null ? 0 : session.lastWrite, client.lastProposed);
         if (!toWrite) header.granting(readCredit.grant(client.readShare), readCredit.bottleneck());

@@ -24,12 +24,16 @@ public final class FileFormat {
     private final CRC32C crc = new CRC32C();
 
     void putStamp(ByteBuffer buffer) {
-        putStamp(buffer, VERSION);
+        stamp(buffer, VERSION);
     }
 
     /** @param buffer little-endian */
     public static void putStamp(ByteBuffer buffer, int version) {
-        buffer.putInt(0, MAGIC).putInt(4, version).putInt(8, new FileFormat().checksum(buffer, 0, 8, 0));
+        new FileFormat().stamp(buffer, version);
+    }
+
+    private void stamp(ByteBuffer buffer, int version) {
+        buffer.putInt(0, MAGIC).putInt(4, version).putInt(8, checksum(buffer, 0, 8, 0));
     }
 
     /** The version of the file that begins with these bytes, unless its stamp is missing or corrupt. */

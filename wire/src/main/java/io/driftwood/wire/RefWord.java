@@ -20,6 +20,10 @@ public record RefWord(int word, int generation, long mask) {
 
     /** {@code word:i32 generation:i32 mask:i64} */
     public void write(Writer out) {
+        write(out, word, generation, mask);
+    }
+
+    public static void write(Writer out, int word, int generation, long mask) {
         out.i32(word).i32(generation).i64(mask);
     }
 

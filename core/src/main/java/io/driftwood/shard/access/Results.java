@@ -149,9 +149,9 @@ public final class Results {
         heap.copy(slot, from, length, out.i32(length));
     }
 
-    public void leased(RefWord blanks) {
-        blanks.write(out);
-        if (clientRoots != null) clientRoots.addLeased(blanks.word(), blanks.mask(), number);
+    public void leased(int word, long mask) {
+        RefWord.write(out, word, heap.generationOf(word), mask);
+        if (clientRoots != null) clientRoots.addLeased(word, mask, number);
     }
 
     /** As {@link #checkSize} would after so many more, for a request that can't take back what it does. */

@@ -45,10 +45,11 @@ final class BlankLeases {
         int left = Math.clamp(spareBytes / eachBytes, least, most);
         mutator.charge(WORK_BYTES_PER_BLANK * left);
         while (left > 0 && heap.hasFreeSlots(1) && results.hasRoomFor(RefWord.BYTES)) {
-            RefWord word = heap.lease(sizeClass, Math.min(left, Long.SIZE));
-            collector.onAllocate(word.word(), word.mask());
-            results.leased(word);
-            left -= word.count();
+            long mask = heap.leaseSlots(sizeClass, Math.min(left, Long.SIZE));
+            int word = heap.leasedWord(sizeClass);
+            collector.onAllocate(word, mask);
+            results.leased(word, mask);
+            left -= Long.bitCount(mask);
         }
     }
 }
