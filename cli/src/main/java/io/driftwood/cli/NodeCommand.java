@@ -11,7 +11,6 @@ import io.driftwood.server.Endpoints;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.server.jvm.JvmTuning;
-import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.server.jvm.MemoryPlan;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
@@ -198,8 +197,7 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         if (printsMaxHeap) {
-            System.out.println(
-                    MaxHeapSize.option(withConfig(_ -> {}).memoryPlan().javaHeapBytes()));
+            System.out.println(withConfig(_ -> {}).memoryPlan().heapOptions(loopCore != null));
             return;
         }
         withConfig(LoggerFactory.getLogger(Server.class)::warn);

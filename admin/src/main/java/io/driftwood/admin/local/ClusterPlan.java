@@ -116,8 +116,12 @@ public final class ClusterPlan {
     }
 
     /** What the launcher would work out for such a node. */
-    String maxHeapOption(int node) {
-        return MaxHeapSize.option(memoryBytes, given("--shards-per-node").orElse(1), loops(node));
+    List<String> heapOptions(int node, boolean hasOwnCores) {
+        List<String> options = new ArrayList<>();
+        options.add(MaxHeapSize.option(memoryBytes, given("--shards-per-node").orElse(1), loops(node)));
+        String chosen = System.getenv("DRIFTWOOD_JVM_OPTIONS") + " " + jvmOptions;
+        if (hasOwnCores && !chosen.matches("(?s).*(-Xm[sx]|HeapSize).*")) options.addAll(MaxHeapSize.ROOMY_START);
+        return options;
     }
 
     /** A node that shares its cores with the others, and with programs, gains nothing by a second loop. */

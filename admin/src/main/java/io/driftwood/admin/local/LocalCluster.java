@@ -258,15 +258,15 @@ public final class LocalCluster implements AutoCloseable {
         String listen = plan.delay.isZero() ? address(number) : startProxy(number, command);
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
-        command.addAll(LocalNode.command(List.of(plan.maxHeapOption(number)), plan.jvmOptions));
+        boolean hasOwnCores = plan.coresAreExclusive && cores.contains(",");
+        command.addAll(LocalNode.command(plan.heapOptions(number, hasOwnCores), plan.jvmOptions));
         command.addAll(List.of("--cluster", name, "--listen", listen, "--advertise", address(number)));
         command.addAll(List.of("--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(
                 "--seeds", String.join(",", seeds()), "--data", data(number).toString()));
         command.addAll(List.of("--memory", String.valueOf(memoryBytes)));
         if (isSecured()) command.add("--credentials=" + credentials(Certificates.NODE));
-        if (plan.coresAreExclusive && cores.contains(","))
-            command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));
+        if (hasOwnCores) command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));
         if (plan.given("--loops").isEmpty()) command.add("--loops=" + plan.loops(number));
         command.addAll(plan.nodeOptions);
         node(number).process.start(command);

@@ -4,16 +4,23 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.LoopCounts;
 import io.driftwood.node.loops.FrameExchange;
 import io.driftwood.platform.MemoryBudget;
+import java.util.List;
 
 /**
  * M3: how large a node's Java heap may have to grow. It is only a ceiling, since {@link SoftHeapLimit} keeps the heap
  * near what is live. journal/memory-budget.md has the sums.
  */
 public final class MaxHeapSize {
+    /**
+     * For a node with cores of its own. ZGC's pages take most of the usual 192 MB, so a busy node would collect every few seconds,
+     * and each collection slows its loop for milliseconds (journal/node-cost.md).
+     */
+    public static final List<String> ROOMY_START = List.of("-Xms480m", "-XX:SoftMaxHeapSize=480m");
+
     private static final long MIB = 1 << 20;
 
     /** As in node.options, which says why. */
-    private static final long MIN_BYTES = 1000 * MIB;
+    static final long MIN_BYTES = 1000 * MIB;
 
     /** The shares of the whole memory budget that are on the Java heap. */
     private static final long BUDGET_BYTES = 480 * MIB;

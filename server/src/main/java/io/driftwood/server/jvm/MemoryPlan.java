@@ -78,6 +78,17 @@ public record MemoryPlan(long processBytes, long objectBytes, long budgetBytes, 
         return objectBytes + wasteBytes + javaHeapBytes + directBytes + NATIVE_BYTES;
     }
 
+    /**
+     * The JVM's options for the Java heap, with its ceiling first.
+     *
+     * @param hasOwnCores such a node is run for its latency, and gets a larger heap from the start if there is room. Others may share a small machine
+     */
+    public String heapOptions(boolean hasOwnCores) {
+        String ceiling = MaxHeapSize.option(javaHeapBytes);
+        boolean isRoomy = hasOwnCores && fits() && javaHeapBytes >= MaxHeapSize.MIN_BYTES;
+        return isRoomy ? ceiling + " " + String.join(" ", MaxHeapSize.ROOMY_START) : ceiling;
+    }
+
     private boolean fits() {
         return worstBytes() <= processBytes;
     }

@@ -12,6 +12,15 @@ class MemoryPlanTest {
     private static final long GIB = 1 << 30;
 
     @Test
+    void onlyANodeWithItsOwnCoresAndMemoryToSpareStartsWithALargerHeap() {
+        MemoryPlan roomy = MemoryPlan.forObjects(1L << 30, 8L << 30, 1, LoopCounts.ONE);
+        assertEquals("-Xmx1000m -Xms480m -XX:SoftMaxHeapSize=480m", roomy.heapOptions(true));
+        assertEquals("-Xmx1000m", roomy.heapOptions(false));
+        MemoryPlan small = MemoryPlan.byDefault(1L << 30, 1, LoopCounts.ONE);
+        assertEquals(small.heapOptions(false), small.heapOptions(true));
+    }
+
+    @Test
     void byDefaultAllThePartsFitAtOnceFromOneGibibyteUp() {
         long before = 0;
         for (long process = 1_000_000_000; process < 4096 * GIB; process += process / 10) {
