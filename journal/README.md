@@ -36,6 +36,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Queueing inside the program](own-queues.md) | A loser waits in its own loop, and the shard that it lost at becomes the home | 256 callers of a counter make 2 attempts for each commit, from 52 |
 | [A replan that books](booking-replan.md) | It commits in two rounds, and never waits for room to prepare while it holds some | The aim of 10 ms is missed |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
+| [Finding what has just been posted](finding-posts.md) | An index that seldom forgets, and pipelined deliveries | Retries went from 0.4 ms of a replan's mean time to none, at 340,000 a second |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
@@ -101,6 +102,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | entry | decision | what decided it |
 |---|---|---|
 | [Runs of cells](runs.md) | Give each word of 64 slots one block of cells, and sweep by clearing bits | A sweep went from 25 ns an object to 3, and a checkpoint from 33 to 5. Reads gained nothing |
+| [A node's time for a replan](node-cost.md) | A thread for a busy loop's writes, losers logged as guards, huge pages, and fewer Java collections | Overloaded nodes did 306,000 to 384,000 replans a second, from 278,000 to 333,000 |
 | [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
 | [The heap's boundary](heap-boundary.md) | Check every access against the header, undo from before-images, and fuzz against a model | One request ended every node; the checks cost 2 ns an object in a mark, and nothing measurable in a request |
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
