@@ -106,12 +106,15 @@ public final class CredentialRotation {
     /** It trusts both authorities, so only the others can keep it out. That it then joins shows that it was able to. */
     private void tryNewNode() {
         NodeProcess node = testbed.addNode();
-        inUse.take(AUTHORITIES, old, fresh);
-        inUse.take(CERTIFICATE, old);
+        // The running nodes follow their files, and would trust the old authority again if these were the same.
+        CredentialFiles stale = inUse.beside("stale");
+        inUse.copyTo(stale);
+        stale.take(AUTHORITIES, old, fresh);
+        stale.take(CERTIFICATE, old);
+        node.use(stale);
         tryNode("a node with the old certificate", node, false);
         node.kill();
-        inUse.take(AUTHORITIES, fresh);
-        inUse.take(CERTIFICATE, fresh);
+        node.use(inUse);
         tryNode("a node with the new certificate", node, true);
     }
 

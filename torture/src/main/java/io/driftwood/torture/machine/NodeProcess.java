@@ -76,6 +76,11 @@ public final class NodeProcess implements AutoCloseable {
         return disk;
     }
 
+    /** From its next start. The cluster must be a secured one. */
+    public void use(CredentialFiles credentials) {
+        command.set(command.indexOf("--credentials") + 1, credentials.of(CredentialFiles.NODE));
+    }
+
     /** Does nothing if it has been started already. */
     public void start() {
         start(Map.of());
