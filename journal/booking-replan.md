@@ -51,6 +51,7 @@ Now such a commit lets go, and counts as a conflict. With the limit cut to 256, 
 ## Other things tried
 
 - **One table of locks** (`995aaf75`). Five hash tables with boxed keys were a tenth of a node's profile. It is kept, but no timing shows its gain: in the two quiet pairs above, the commit that has it collapsed both times.
+  A later profile gave it 16%, with a longer queue. Neighbouring references shared the bins of its `HashMap`. With the keys mixed it is 9%, as at first, so **it has gained nothing that was measured.** Each of those is one run, on crowded cores.
 - **Asking the home again while a prepare waits for a lock** (`fbbb58cf`), so that a loser learns sooner. It added 0.17 reads for each replan, spared no retries that could be counted, and did worse in the one pair of runs that had nothing else between them. It was taken out.
 - **No claims for reads.** They were suspected of the collapse, but are only 0.02 requests for each replan.
 

@@ -35,7 +35,10 @@ public final class LockTable {
     private static final int HASH_BITS = 12;
 
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
+
+    /** By {@link #key}. */
     private final Map<Long, ObjectLocks> byObject = new HashMap<>();
+
     private final ObjectLocks unlocked = new ObjectLocks(Refs.NULL);
 
     /** How many of the locked objects have each hash. Every object that any request touches is looked up, and few get past this. */
@@ -130,11 +133,16 @@ public final class LockTable {
     }
 
     private ObjectLocks on(long ref) {
-        return count == 0 || countByHash[hash(ref)] == 0 ? unlocked : byObject.getOrDefault(ref, unlocked);
+        return count == 0 || countByHash[hash(ref)] == 0 ? unlocked : byObject.getOrDefault(key(ref), unlocked);
+    }
+
+    /** One for each reference. Neighbouring objects' own differ only in bits that a small HashMap ignores, so they would share a bin. */
+    private static long key(long ref) {
+        return Long.reverseBytes(ref * 0x9E3779B97F4A7C15L);
     }
 
     private static int hash(long ref) {
-        return (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
+        return (int) key(ref) & ((1 << HASH_BITS) - 1);
     }
 
     /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
@@ -233,13 +241,13 @@ public final class LockTable {
 
     private void change(Lock lock, long rank, int sign) {
         if (lock instanceof Lock.Add) adds += sign;
-        Long object = lock.object();
-        ObjectLocks locks = byObject.computeIfAbsent(object, ObjectLocks::new);
+        long object = lock.object();
+        ObjectLocks locks = byObject.computeIfAbsent(key(object), _ -> new ObjectLocks(object));
         if (locks.isEmpty()) countByHash[hash(object)]++;
         locks.change(lock, rank, sign > 0);
         if (!locks.isEmpty()) return;
         countByHash[hash(object)]--;
-        byObject.remove(object);
+        byObject.remove(key(object));
     }
 
     public void write(Writer out) {
