@@ -52,7 +52,24 @@ moves from the busiest to the idlest while those differ by a tenth. **These thre
 
 ## What has been measured
 
-**The gain has not been timed on a quiet machine.** To do that, compare `bench --plain --planners 4` with `--planners 1 --planner-loops 4` and with `--planners 1`. The figures below are from single profiles on five crowded cores,
+Planners on cores 8-15 of a quiet machine, against four nodes on 0-7 and its disk, at `a9a4be42`. Each row is one run of `./driftwood bench --plain`, with a `--step` of 4 s at each rate, and no audit. A cell has p99 in ms,
+and the busy cores of the nodes and the planners.
+
+| thousands a second | 140 | 240 | 300 | 360 | the most done |
+|---|---|---|---|---|--:|
+| four planners, one loop each | 5.8; 5.0 + 2.9 | 10.6; 5.8 + 3.2 | 355; 6.8 + 4.0 | 247; 6.2 + 3.8 | 402 |
+| four, with a second loop on demand | 7.7; 5.3 + 2.9 | 21; 6.6 + 5.1 | 264; 7.0 + 5.7 | 233; 7.2 + 5.9 | 368 |
+| the same, with `--linger-us 600` | 7.2; 4.8 + 2.1 | 13.8; 5.8 + 3.3 | 267; 6.9 + 4.7 | 33; 6.5 + 4.9 | 420 |
+| **six, one loop each** | 6.2; 5.3 + 4.3 | 9.4; 6.0 + 3.9 | 14.1; 6.6 + 4.5 | 18.4; 6.2 + 4.5 | 387 |
+| the second row with `--blocking` | 6.5; 5.2 + 4.1 | 36; 6.3 + 5.9 | 72; 6.6 + 6.5 | missed | 352 |
+| the second row with the full mix | 8.8; 5.4 + 3.4 | 97; 6.8 + 5.6 | 764; 7.4 + 6.5 | missed | 377 |
+
+So the benchmark gives three planners to every four cores. A second loop was its default for a while (8510604f), because where the nodes had time to spare, two planners did 290,000 a second with it and 250,000 without.
+It lost: half of the replans are begun on one core and go on on another, and the nodes get twice the packets. Eight planners had [lost already](lingering.md#on-a-quiet-machine).
+
+Loops now linger by what the whole program has in flight, and a quarter of a loop is allowed for the turns that one fewer would save. Otherwise each took many small turns, looked busy, and was never given up. That was not timed alone.
+
+The earlier figures below are from single profiles on five crowded cores,
 which three nodes shared with one planner, and can only steer.
 
 - Three loops that were offered 200,000 replans a second, and then 70,000, never caught up: they did 31,000, with no wrong answer. The JVM's one collecting thread took 29% of the planner's time.

@@ -29,3 +29,28 @@ down to 64, or to 8 for each shard in use if that is more, since a large cluster
 and with them caught up within 8 s (one run each, on a crowded machine).
 
 **Wrong guess:** that the JVM's `prefetchnta` keeps new objects out of this processor's last cache. No other `AllocatePrefetchInstr`, and no prefetching at all, changed that table.
+
+## On a quiet machine
+
+One run each at `385358e4`, with four nodes on cores 0-7, their data in memory, and planners on 8-15. Each step took 3 s, and there was no audit.
+
+| | p50 / p99 at 200,000 a second, ms | cores of nodes + planners there | thousands done of 280 |
+|---|---|---|--:|
+| four planners, no linger | 73 / missed | 7.7 + 4.6 | 189 |
+| **four, with it** | 6.1 / 21 | 6.6 + 3.9 | 280 |
+| eight, with it | 6.5 / 42 | 6.5 + 6.1 | 237 |
+| eight with the serial collector, no linger | 7.8 / 33 | 6.7 + 6.7 | 256 |
+| the same, with it | 6.0 / 39 | 6.8 + 4.9 | 244 |
+| six with the serial collector, with it | 4.9 / 17 | 6.6 + 4.0 | 221 |
+
+## What it costs
+
+Callers who wait for their answers lose about 15%, where there are enough of them to linger and too few to fill the loop. These are thousands of calls a second, from virtual threads, in turns of half a second on a crowded machine.
+
+| callers | reads: no linger | with it | writes: no linger | with it |
+|--:|---|---|---|---|
+| 64 | 154, 164, 169 | 131, 170, 183 | 62, 44, 59 | 52, 51, 56 |
+| 256 | 606, 377, 364 | 461, 254, 336 | 186, 198, 186 | 157, 164, 161 |
+| 1,024 | 523, 489, 296 | 606, 524, 565 | 386, 414, 279 | 273, 317, 290 |
+
+A client can't tell such callers from an open load. **Not built:** a node could say in each reply how busy it is, and a client linger only for busy ones.

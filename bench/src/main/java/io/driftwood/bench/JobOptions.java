@@ -59,9 +59,8 @@ final class JobOptions {
     @Option(
             names = "--planner-loops",
             paramLabel = "N",
-            description =
-                    "The most loops that a planner's client may use. Default: 2 if it has two of --planner-cores, or 1.")
-    int plannerLoops;
+            description = "The most loops that a planner's client may use. Default: 1.")
+    int plannerLoops = 1;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;
@@ -136,18 +135,13 @@ final class JobOptions {
         return seeds.isEmpty();
     }
 
-    /** Each loop lengthens every node's turn. So there are fewer planners than cores, and each starts a second loop only if it must. */
+    /** A planner is one busy thread, and each lengthens every node's turn, so fewer than the cores is quicker. */
     int localPlanners() {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : CoreSet.parse(plannerCores).size() / 2;
+                : CoreSet.parse(plannerCores).size() * 3 / 4;
         return Math.max(2, cores);
-    }
-
-    int loopsOfAPlanner() {
-        if (plannerLoops != 0) return plannerLoops;
-        return CoreSet.parse(plannerCores).size() >= 2 * Math.max(1, localPlanners()) ? 2 : 1;
     }
 
     int allPlanners() {

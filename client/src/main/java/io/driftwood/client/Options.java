@@ -168,7 +168,7 @@ public final class Options {
      * Lets the client use up to so many loops, each a thread with its own sockets, from 1 to 16. It starts with one, and spreads new scopes over more
      * only while those in use are busy. Callbacks may then run on several threads at once.
      *
-     * <p>It gains the use of more than one core, which has yet to be timed. The default is one, because a program's callbacks then run one at a time (journal/client-loops.md). Raise it, to about
+     * <p>It gains the use of more than one core, though two loops took over half as much again for a replan as one. The default is one, because a program's callbacks then run one at a time (journal/client-loops.md). Raise it, to about
      * half of the program's cores, if the client's thread is what limits the program, and its callbacks guard what they share.
      */
     public Options loops(int most) {
