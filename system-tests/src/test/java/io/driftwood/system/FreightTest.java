@@ -189,7 +189,18 @@ class FreightTest extends SmallCluster {
         int from = readme.indexOf("```java\n") + "```java\n".length();
         String program = readme.substring(from, readme.indexOf("```", from));
         assertTrue(program.lines().count() <= 20);
-        Path source = Files.writeString(directory.resolve("Voyage.java"), program);
+        assertPrints("Larch is bound for Rotterdam", Files.writeString(directory.resolve("Voyage.java"), program));
+    }
+
+    @Test
+    void theProgramInTheManualRuns(@TempDir Path directory) throws Exception {
+        String page = Files.readString(Path.of("../docs/start.md"));
+        int from = page.indexOf("```java\n") + "```java\n".length();
+        String program = page.substring(from, page.indexOf("```", from));
+        assertPrints("Bob has 10", Files.writeString(directory.resolve("Bank.java"), program));
+    }
+
+    private void assertPrints(String expected, Path source) throws Exception {
         String launcher =
                 Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process process = new ProcessBuilder(
@@ -198,6 +209,6 @@ class FreightTest extends SmallCluster {
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertEquals(0, process.waitFor(), output);
-        assertTrue(output.contains("Larch is bound for Rotterdam"), output);
+        assertTrue(output.contains(expected), output);
     }
 }
