@@ -35,4 +35,5 @@ Times are means for a replan, in ms.
 | 340,000 | 0.40 | 0.00 | 60 | 36 |
 | 420,000 | 4.35 | 0.00 | 389,000 done | 408,000 done |
 
-In the other five runs, retries at 340,000 were 1.34 ms before, and 0.00 to 0.01 after. Outboxes still fill under an overload, when a commit takes tens of milliseconds.
+In the other five runs, retries at 340,000 were 1.34 ms before, and 0.00 to 0.01 after. Outboxes still fill under an overload, when a commit takes tens of milliseconds,
+and in later runs at 450,000 retries were 0.6 to 2.3 ms again.

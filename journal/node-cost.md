@@ -1,7 +1,8 @@
 # A node's time for a replan
 
 **Decision.** Make a busy loop's socket writes on another thread, log only the guards of commits that will lose, fetch whole cells, use huge pages, and make Java's collections rare.
-**The aim of 12 µs is missed:** overloaded nodes take 18 to 23, from 20 to 26.
+**The aim of 12 µs is missed:** overloaded nodes took 20 to 26, and 18 to 23 after the first six changes.
+With the rest, the changes to the client, and a smaller heap of orders, they take 15 to 17.
 
 ## Where the time went
 
@@ -33,6 +34,18 @@ three times in turn, on a machine that ran nothing else. The data was in memory,
 | nodes' µs for each of those | 25.5, 25.9, 19.5 | 20.3, 18.4, 20.3 | 23.0, 18.7, 18.4 |
 
 Only the node with the busiest orders is saturated in those runs. The others fill their time with short turns, so the last row overstates what a replan needs. The collapses had [a cause of their own](finding-posts.md).
+
+After all the changes, at `2776c494`, the next runs were on disk, with `--planner-cores 8-15 --orders-per-node 100000 --step rate=300000,warm-up=14,seconds=11 --rate 450000 --warm-up 1 --seconds 3`.
+**The host took cores in the first two rounds, so only each cell's last figure is clean.**
+
+| | as it is | with `--node-jvm=-Xms192m` | with `--tls` |
+|---|---|---|---|
+| p50 at 300,000, ms | 8.8, 15.5, 6.1 | 14.6, 8.2, 7.0 | 75, 17, 6.2 |
+| p99 there | 40, 56, 17 | 78, 68, 19 | 587, 78, 24 |
+| thousands done of 450 | 423, 381, 450 | 374, 398, 450 | 297, 435, 450 |
+| nodes' µs for each of those | 16.0, 16.6, 15.3 | 17.6, 16.3, 14.8 | 20.4, 14.9, 14.7 |
+
+At 450,000 the collector falls behind, and stored objects reach 1.6 to 2.4 times the live ones. So that rate is not shown to last, and its cost leaves out some marking.
 
 ## Each change
 
@@ -84,4 +97,4 @@ Eight nodes divide the sockets too. The floor can afford a loop for each core be
 ## What is left
 
 The shard's own work is about 6 to 8 µs over three members, against the floor's 2, and is spread over checks that the floor does not make. The two submissions for each batch of the log are 6% of the loop.
-TLS is about 7% of a node in a profile, and makes little garbage.
+TLS is about 7% of a node in a profile, and makes little garbage. Under an overload the nodes still make about 120 MB/s of it, probably in refusals that are thrown.
