@@ -222,6 +222,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [busy-sender](busy-sender.md) | beside thousands of its own sends, a program's other calls wait for half their deadline | fixed |
 | [lazy-list-hangs-the-loop](lazy-list-hangs-the-loop.md) | a record whose list reads as it is iterated hangs its client for good | fixed |
 | [send-passes-a-waiting-commit](send-passes-a-waiting-commit.md) | short of credit, a transaction's message is overtaken by a later one | fixed |
+| [listener-holds-a-commit](listener-holds-a-commit.md) | a listener that blocked at a commit kept its transaction from returning | fixed |
+| [listener-gets-a-wrapper](listener-gets-a-wrapper.md) | metrics counted every failed read in a transaction as an error | fixed |
 | [shared-overload](shared-overload.md) | several programs that together flood a shard's disks are not shed | fixed |
 | [six-member-directory](six-member-directory.md) | a directory that had been forced on kept six members | fixed |
 | [cycles-said-to-go-on](cycles-said-to-go-on.md) | `status` said that cycles were going on without some shards, while none could run | fixed |

@@ -92,6 +92,11 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
         return new Wrapped(failure);
     }
 
+    /** The failure as it was before it was {@link #passedOn}. */
+    static @Nullable Throwable unwrapped(@Nullable Throwable failure) {
+        return failure instanceof Wrapped ? failure.getCause() : failure;
+    }
+
     private static final class Wrapped extends CompletionException {
         private static final long serialVersionUID = 1;
 

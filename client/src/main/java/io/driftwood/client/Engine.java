@@ -196,7 +196,7 @@ final class Engine implements Actor {
         long beganNs = loop.nanoTime();
         var unused = outcome.handle((value, failure) -> {
             long tookNs = loop.nanoTime() - beganNs;
-            tell(() -> listener.ended(kind, tookNs, failure));
+            tell(() -> listener.ended(kind, tookNs, CallFuture.unwrapped(failure)));
             return true;
         });
     }

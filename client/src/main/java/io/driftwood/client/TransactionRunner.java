@@ -343,9 +343,10 @@ final class TransactionRunner<T extends @Nullable Object> {
 
             @Override
             void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
-                super.deliver(none, failure);
                 if (roots == null) ended(failure);
                 else confirm(roots, failure, this::ended);
+                // Last, since only the application's listener waits for this, and that may block.
+                super.deliver(none, failure);
             }
 
             void ended(@Nullable Throwable failure) {

@@ -210,6 +210,19 @@ class BlockedLoopTest {
     }
 
     @Test
+    void norDoesOneThatBlocksAtItsReadOrItsCommit(EmbeddedCluster cluster) {
+        for (CallListener.Kind blocking : List.of(CallListener.Kind.READ, CallListener.Kind.COMMIT)) {
+            CallListener listener = (kind, _, _) -> {
+                if (kind == blocking) block();
+            };
+            try (Driftwood heap = Driftwood.connect(cluster.options().listener(listener))) {
+                assertServes(heap);
+                assertServes(heap);
+            }
+        }
+    }
+
+    @Test
     void aStaticInitialiserCanUseAClientWhoseListenerNeedsItsClass(EmbeddedCluster cluster) throws Exception {
         holdersOptions = cluster.options();
         Holder.SCHEMA.scope().close();
