@@ -48,7 +48,14 @@ public final class ClusterPlan {
         this.directory = directory.toAbsolutePath();
         this.nodes = nodes;
         if (nodes > MAX_FULL_SIZE_NODES) jvmOptions.addAll(SMALL_NODE);
+        // Each JVM's optimizing compiler would take most of that node's share of the cores for its first minute.
+        if (isCrowded()) jvmOptions.add("-XX:TieredStopAtLevel=1");
         memoryBytes = Math.clamp(machineBytes() * 3 / 4 / nodes, 512L << 20, 8L << 30);
+    }
+
+    /** Whether it has many nodes, and less than half a core for each. */
+    boolean isCrowded() {
+        return nodes > Math.max(MAX_FULL_SIZE_NODES, 2 * Runtime.getRuntime().availableProcessors());
     }
 
     /** The machine's memory, or the container's. */

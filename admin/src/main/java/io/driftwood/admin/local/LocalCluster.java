@@ -256,6 +256,9 @@ public final class LocalCluster implements AutoCloseable {
         // In a session of its own, a node does not get the signals that are meant for this terminal.
         if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
         String listen = plan.delay.isZero() ? address(number) : startProxy(number, command);
+        // A program talks to all the nodes, and with no more of the cores than one of them it would refuse its own
+        // calls.
+        if (plan.isCrowded()) command.add("nice");
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
         boolean hasOwnCores = plan.coresAreExclusive && cores.contains(",");
