@@ -39,13 +39,11 @@ public final class Routes {
         this.network = network;
     }
 
-    public PacketPrice packetPrice() {
-        return network.packetPrice();
-    }
+    
 
     /** N8. */
     public boolean arePacketsDear() {
-        return packetPrice() == PacketPrice.DEAR;
+        return network.packetPrice() == PacketPrice.DEAR;
     }
 
     public ClusterMap map() {

@@ -4,7 +4,7 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
-import io.driftwood.platform.PacketPrice;
+
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.RoundTrip;
 import io.driftwood.wire.Routes;
@@ -134,7 +134,7 @@ public final class LeaderLocator {
      */
     public boolean isShortOfPackets() {
         LeaderLocator stopped = all.latestStopped;
-        return routes.packetPrice() != PacketPrice.CHEAP && (stopped == null || !stopped.hasLatelyStopped());
+        return arePacketsDear() && (stopped == null || !stopped.hasLatelyStopped());
     }
 
     public boolean arePacketsDear() {
