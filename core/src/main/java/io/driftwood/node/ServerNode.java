@@ -433,6 +433,11 @@ public final class ServerNode implements Actor {
                 .toList();
     }
 
+    /** How long after the start of one turn of the main loop the next should begin. */
+    public long turnSpacingNs() {
+        return self.router.packetPrice().turnSpacingNs();
+    }
+
     /** How many frames it has been asked to pass on for others. */
     public long framesRelayed() {
         return self.router.framesRelayed();

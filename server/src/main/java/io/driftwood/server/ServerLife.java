@@ -51,7 +51,8 @@ final class ServerLife {
         credentials = settings.credentials();
         expiry = new CertificateExpiry(credentials.expiries(), Instant.now());
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
-                .limitConnections(maxConnections());
+                .limitConnections(maxConnections())
+                .spaceTurns(() -> node == null ? 0 : node.turnSpacingNs());
         JvmTuning.relieve(loop);
         try {
             disk = FileDisk.open(settings.data(), loop);

@@ -9,5 +9,15 @@ public enum PacketPrice {
     DEAR,
 
     /** N3: the network bears so few that frames go through relay groups. */
-    SCARCE
+    SCARCE;
+
+    private static final long SCARCE_TURN_SPACING_NS = 500_000;
+
+    /**
+     * How far apart the loop's turns had better be. Where packets are scarce, frames wait milliseconds for their links' turns anyway.
+     * To wake for each packet then gains nothing, and takes the cores that the network needs (journal/hundred-machines.md).
+     */
+    public long turnSpacingNs() {
+        return this == SCARCE ? SCARCE_TURN_SPACING_NS : 0;
+    }
 }

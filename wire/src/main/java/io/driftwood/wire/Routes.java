@@ -39,8 +39,6 @@ public final class Routes {
         this.network = network;
     }
 
-    
-
     /** N8. */
     public boolean arePacketsDear() {
         return network.packetPrice() == PacketPrice.DEAR;

@@ -269,7 +269,7 @@ public final class ProgramProtocol implements Actor {
 
     /** See {@link ShardSessions#lingerNs}. */
     public long lingerNs(int loops) {
-        return sessions.lingerNs(loops);
+        return sessions.lingerNs(loops, router.packetPrice().turnSpacingNs());
     }
 
     public void readClock() {

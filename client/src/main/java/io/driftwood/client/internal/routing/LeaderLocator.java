@@ -4,7 +4,6 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
-
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.RoundTrip;
 import io.driftwood.wire.Routes;

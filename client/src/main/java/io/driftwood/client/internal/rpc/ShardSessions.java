@@ -148,8 +148,8 @@ public final class ShardSessions {
     }
 
     /** How long after the start of this turn the next should begin, so that more requests share each packet. */
-    public long lingerNs(int loops) {
-        return hasWorkLeft ? 0 : inFlight.lingerNs(loops);
+    public long lingerNs(int loops, long leastNs) {
+        return hasWorkLeft ? 0 : Math.max(leastNs, inFlight.lingerNs(loops));
     }
 
     public long requestsSent() {
