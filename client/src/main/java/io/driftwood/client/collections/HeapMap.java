@@ -364,12 +364,18 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /**
      * Puts any number of entries, many times as fast as other calls can, and returns how many. Of two with one key, the later wins.
      * Others may use the map meanwhile, and see the entries come in no particular order. It takes up to a third of the Java heap. If it
-     * fails after any entry has gone in, that is a {@link io.driftwood.client.PartlyDoneException}: load them all again.
+     * fails after any entry has gone in, that is a {@link io.driftwood.client.PartlyDoneException}: load them all again. Leave any
+     * array or list in a value as it is until this has returned.
      *
      * @param progress is told now and then, on this thread, how many have been saved so far
      */
     public final long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress) {
-        return many(blocking, opened.get(null)).load(entries, progress);
+        return load(entries, progress, MapLoader.MAX_RUN_BYTES);
+    }
+
+    final long load(
+            Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
+        return many(blocking, opened.get(null)).load(entries, progress, maxRunBytes);
     }
 
     /** Null, as either value, means that the key is absent. */

@@ -57,8 +57,8 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]
         });
     }
 
-    long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress) {
-        return new MapLoader<>(map, name, progress).load(entries.map(this::toPut));
+    long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
+        return new MapLoader<>(map, name, progress, maxRunBytes).load(entries.map(this::toPut));
     }
 
     /** It is encoded now, so that a bad entry is found before any is written. */

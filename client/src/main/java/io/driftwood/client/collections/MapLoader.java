@@ -52,7 +52,7 @@ final class MapLoader<V> {
     private static final int OVERHEAD_BYTES = 256;
 
     /** The run before it may still be in memory too. */
-    private static final long MAX_RUN_BYTES = Runtime.getRuntime().maxMemory() / 6;
+    static final long MAX_RUN_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
     private final Merger merger;
     private final BTree tree;
@@ -61,6 +61,7 @@ final class MapLoader<V> {
     private final Name name;
     private final LongConsumer progress;
     private final boolean hasIndexes;
+    private final long maxRunBytes;
     private final AtomicLong saved = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean mayHaveSaved;
@@ -94,7 +95,8 @@ final class MapLoader<V> {
         }
     }
 
-    MapLoader(OpenedMap<V> map, Name name, LongConsumer progress) {
+    MapLoader(OpenedMap<V> map, Name name, LongConsumer progress, long maxRunBytes) {
+        this.maxRunBytes = maxRunBytes;
         this.merger = map.merger();
         this.tree = map.tree();
         this.heap = tree.schema.heap();
@@ -123,7 +125,7 @@ final class MapLoader<V> {
         run.add(item);
         runBytes += OVERHEAD_BYTES + 2L * item.bytes;
         if (run.size() % ENTRIES_BETWEEN_REPORTS == 0) report();
-        if (runBytes >= MAX_RUN_BYTES) startRun();
+        if (runBytes >= maxRunBytes) startRun();
     }
 
     private void startRun() {
