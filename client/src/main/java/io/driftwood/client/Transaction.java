@@ -162,6 +162,11 @@ public final class Transaction {
         return callLock().run(call, timeLeftNs());
     }
 
+    /** The same for a step that asks nothing of the cluster, and that may be on the client's loop. It never blocks. */
+    public <T> CompletableFuture<T> exclusivelyAsync(Supplier<T> step) {
+        return callLock().runAsync(step, this::timeLeftNs, engine::afterUnrefused);
+    }
+
     private synchronized CallLock callLock() {
         if (calls == null) calls = new CallLock();
         if (hasBodyReturned) calls.close();

@@ -49,7 +49,7 @@ final class EntryWrites<V> {
     /** The keys must differ. It gives what the first had, whether or not its condition held. */
     CompletableFuture<@Nullable Handle<V>> make(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
         // A caller that blocks keeps the body's other threads out throughout, and so never has to start again.
-        if (!pace.blocks()) return new Call(pace, tx, writes).run();
+        if (!pace.blocks()) return new Call(pace, tx, writes).runBesideTheBody();
         return completedFuture(
                 tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes).run())));
     }
@@ -69,14 +69,26 @@ final class EntryWrites<V> {
             changes = TreeChanges.of(merger, tx);
         }
 
+        CompletableFuture<@Nullable Handle<V>> runBesideTheBody() {
+            CompletableFuture<@Nullable Handle<V>> outcome = run();
+            changes.unfinishedCalls.incrementAndGet();
+            // Once the body has returned this step is turned away, so a call that has failed for that reason still
+            // counts.
+            return outcome.handle((old, failure) -> true)
+                    .thenCompose(ended -> tx.raw().exclusivelyAsync(changes.unfinishedCalls::decrementAndGet))
+                    .handle((left, tooLate) -> true)
+                    .<@Nullable Handle<V>>thenCompose(ended -> outcome);
+        }
+
         CompletableFuture<@Nullable Handle<V>> run() {
             return pace.after(Parts.all(writes.stream().map(this::lookUp)))
                     .thenCompose(this::learnIndexes)
                     .thenCompose(done -> pace.afterEach(changing, Key::readValues))
                     .thenCompose(done -> pace.afterEach(changing, Key::encode))
                     .thenCompose(done -> pace.afterEach(changing, Key::planIndexes))
-                    .thenCompose(done -> pace.afterEach(changing, key -> indexes.verify(tx, key.edits)))
-                    .<@Nullable Handle<V>>thenCompose(done -> tx.raw().exclusively(this::apply)
+                    .thenCompose(done -> pace.afterEach(changing, key -> indexes.await(tx, key.edits)))
+                    .thenCompose(done -> tx.raw().exclusivelyAsync(this::apply))
+                    .<@Nullable Handle<V>>thenCompose(isApplied -> isApplied
                             ? completedFuture(
                                     Handle.ofNullable(type, keys.get(0).found.value()))
                             : new Call(pace, tx, writes).run());
@@ -106,6 +118,8 @@ final class EntryWrites<V> {
         /** False if another call of the body, which was in flight with this one, has changed one of its keys. */
         private boolean apply() {
             for (Key key : keys) if (!changes.has(key.write.key(), key.found.value())) return false;
+            for (Key key : changing) for (Indexes.Edit edit : key.edits) if (edit.isOvertaken()) return false;
+            for (Key key : changing) indexes.checkFound(key.edits);
             for (Key key : changing) key.makeValue();
             for (Key key : changing) {
                 indexes.apply(tx, key.edits, key.next);

@@ -265,7 +265,12 @@ final class Indexes<V> implements AutoCloseable {
             byte[] key,
             CompletableFuture<Lookup> found,
             @Nullable Ref expected,
-            boolean goes) {}
+            boolean goes) {
+        /** Whether another call of the body has changed the key since this one looked it up. */
+        boolean isOvertaken() {
+            return !changes.has(key, found.join().value());
+        }
+    }
 
     /** Begins to look up the keys that must change for an entry to go from one value to another. */
     List<Edit> plan(
@@ -346,16 +351,15 @@ final class Indexes<V> implements AutoCloseable {
         return hasSplit;
     }
 
-    /** Waits for the look-ups, leaves out the edits of an index that is being dropped, and checks that the rest are as expected. */
-    CompletableFuture<Void> verify(TypedTransaction tx, List<Edit> edits) {
+    /** Waits for the look-ups, and leaves out the edits of an index that is being dropped. */
+    CompletableFuture<Void> await(TypedTransaction tx, List<Edit> edits) {
         if (edits.isEmpty()) return Pace.DONE;
         return Parts.all(edits.stream().map(Edit::found))
                 .thenCompose(found ->
-                        edits.removeIf(edit -> edit.found.join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE)
-                .thenRun(() -> checkFound(edits));
+                        edits.removeIf(edit -> edit.found.join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE);
     }
 
-    private void checkFound(List<Edit> edits) {
+    void checkFound(List<Edit> edits) {
         for (Edit edit : edits) {
             if (edit.found.join().tag() == BUILDING
                     || Objects.equals(edit.found.join().value(), edit.expected)) continue;

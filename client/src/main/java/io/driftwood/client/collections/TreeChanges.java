@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import static io.driftwood.client.collections.BTree.CAPACITY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,10 @@ final class TreeChanges implements Deferred {
     private final KeyTable<Change> known = new KeyTable<>();
     private final Queue<byte[]> emptied = new ConcurrentLinkedQueue<>();
     private final Set<Ref> justSplit = ConcurrentHashMap.newKeySet();
+
+    /** The writes that have given the body a future, and have yet to complete it. */
+    final AtomicInteger unfinishedCalls = new AtomicInteger();
+
     private volatile boolean hasPut;
     private volatile boolean splitsOnlyToInsert;
     private volatile boolean keepsLeavesWithValues;
@@ -172,6 +178,9 @@ final class TreeChanges implements Deferred {
 
     @Override
     public CompletableFuture<?> flush() {
+        if (unfinishedCalls.get() > 0)
+            throw new BadArgumentException(
+                    "a transaction's body ended before a write to a map had. Wait for its future");
         if (tree.root.isHeld()) return writeOnceThereIsRoom();
         BTree own = new BTree(tree.schema, keptRoot, tree.type, tree.spread);
         tree = own;
