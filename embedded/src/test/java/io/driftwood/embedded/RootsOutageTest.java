@@ -54,7 +54,7 @@ class RootsOutageTest {
 
             victims.forEach(node -> cluster.node(node).kill());
             requireNonNull(byRef.get(scope, "A1"));
-            assertTrue(named.containsKey(scope, "A1"));
+            assertTrue(named.containsKey(schema.scope(), "A1"));
             named.put(scope, "A2", new Crate(2));
             scope.update(tx -> named.put(tx, "A3", requireNonNull(named.get(tx, "A2"))));
             assertEquals(new Crate(2), named.get(scope, "A3"));
