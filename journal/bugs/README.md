@@ -294,6 +294,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [loops-abort-each-other](loops-abort-each-other.md) | one abort on a program's later loop stopped its earlier loops' commits at that shard for good | fixed |
 | [many-trips](many-trips.md) | on a slow network, a call of many round trips that meets an election takes over 580 ms | **open** |
 | [map-futures](map-futures.md) | a write to a map that a transaction's body had in flight was dropped, failed, or stalled the client | fixed |
+| [changed-component](changed-component.md) | a writer that had not declared an index gave it wrong keys | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [new-place](new-place.md) | a shard that had just opened was called a mistake in the program | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |

@@ -13,6 +13,7 @@ import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
@@ -38,6 +39,14 @@ class AddedIndexTest {
     @HeapName("Crate")
     record Box(int height, @HeapName("weight") int kilos) {}
 
+    @Immutable
+    @HeapName("Crate")
+    record Rounded(int height, int weight) {
+        Rounded {
+            weight -= weight % 10;
+        }
+    }
+
     @Test
     void aWriterThatHasNeverHeardOfItKeepsItUpToDate(EmbeddedCluster cluster, Driftwood heap) {
         Schema schema = Schema.declare(heap, Crate.class);
@@ -58,6 +67,22 @@ class AddedIndexTest {
                                     .toList());
                 }
             }
+        }
+    }
+
+    @Test
+    void aWriterWhoseRecordWouldGiveOtherKeysIsRefused(Driftwood heap) {
+        Schema plain = Schema.declare(heap, Crate.class);
+        Schema rounding = Schema.declare(heap, Rounded.class);
+        Index<Rounded, Integer> byRounded = Index.of("weight", Integer.class, Rounded::weight);
+        try (TypedScope crates = plain.in(heap.scope(PATIENCE));
+                TypedScope rounded = rounding.in(heap.scope(PATIENCE));
+                var first = HeapMap.create(rounding, String.class, Rounded.class, byRounded);
+                var firstUnaware = HeapMap.open(plain, first.ref(), String.class, Crate.class);
+                var second = HeapMap.create(plain, String.class, Crate.class, BY_WEIGHT);
+                var secondUnaware = HeapMap.open(rounding, second.ref(), String.class, Rounded.class)) {
+            assertThrows(DeclarationException.class, () -> firstUnaware.put(crates, "a", new Crate(1, 12)));
+            assertThrows(DeclarationException.class, () -> secondUnaware.put(rounded, "a", new Rounded(1, 12)));
         }
     }
 

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * The heap knows it by its name. Its function must depend on nothing but the value, and be the same in every program: to
- * change it, use another name. If the function is a record's accessor, as the first is, the heap remembers which. Then even programs
+ * change it, use another name. If the function is a record's accessor, as the first is, and the record's own code
+ * does not change that component, the heap remembers which. Then even programs
  * that have never heard of the index keep it up to date, so it can be added while they run.
  */
 public final class Index<V, I> {
@@ -68,18 +69,21 @@ public final class Index<V, I> {
                 name,
                 KeyCodec.forIndex(keyType),
                 value -> Collections.singleton(key.apply(value)),
-                component == null ? null : Declaration.nameOf(component),
+                component == null || !StoredComponents.isGivenAsStored(component)
+                        ? null
+                        : Declaration.nameOf(component),
                 true);
     }
 
-    /** For a program that has not declared it. Null if its own values have no such component, or that can't be a key. */
+    /** For a program that has not declared it. Null if its own values have no such component, or that can't be a key, or they change it. */
     static <V> @Nullable Index<V, ?> ofComponent(String name, Class<V> type, String component) {
         if (!type.isRecord()) return null;
         for (RecordComponent each : type.getRecordComponents()) {
             if (!Declaration.nameOf(each).equals(component)) continue;
             try {
-                return ofAccessor(
+                Index<V, ?> index = ofAccessor(
                         name, MethodType.methodType(each.getType()).wrap().returnType(), each.getAccessor());
+                return StoredComponents.isGivenAsStored(each) ? index : null;
             } catch (DeclarationException hasChangedItsType) {
                 return null;
             }
