@@ -299,6 +299,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [new-place](new-place.md) | a shard that had just opened was called a mistake in the program | fixed |
 | [open-read-verdict](open-read-verdict.md) | the simulator took what an open read held for garbage | fixed |
 | [overlooked-shard](overlooked-shard.md) | torture's operator did not force a shard that status told it to | fixed |
+| [overtaken-release](overtaken-release.md) | a message could be acknowledged after it had been released | fixed |
 | [piled-probes](piled-probes.md) | the probes of a log that was stuck piled up in its leader's memory | fixed |
 | [piled-repeats](piled-repeats.md) | repeats to a shard whose log was stuck took the memory that its node's other shards read with | fixed |
 | [unseen-acknowledgement](unseen-acknowledgement.md) | a transaction acknowledged a message that nobody had seen | fixed |

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.channels.HeldMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -23,7 +24,20 @@ public final class LeasedMessage<T> {
     private final AsyncScope scope;
     private final Function<Message, T> reader;
 
+    /** A commit can overtake a release on the way, so the shard cannot be left to refuse it. Mapped leases share this. */
+    final AtomicBoolean released;
+
     LeasedMessage(AsyncScope scope, HandleOwner owner, HeldMessage held, Function<Message, T> reader) {
+        this(scope, owner, held, reader, new AtomicBoolean());
+    }
+
+    private LeasedMessage(
+            AsyncScope scope,
+            HandleOwner owner,
+            HeldMessage held,
+            Function<Message, T> reader,
+            AtomicBoolean released) {
+        this.released = released;
         this.scope = scope;
         this.owner = owner;
         this.held = held;
@@ -65,11 +79,12 @@ public final class LeasedMessage<T> {
 
     /** Gives the message back, unless it has been acknowledged. It does not wait, and cannot fail. */
     public void release() {
+        released.set(true);
         owner.engine.post(() -> owner.engine.program.heldMessages().letGo(held));
     }
 
     /** The same lease, whose {@link #message} is what the function makes of this one's, each time that it is asked for. */
     public <U> LeasedMessage<U> map(Function<T, U> function) {
-        return new LeasedMessage<>(scope, owner, held, reader.andThen(function));
+        return new LeasedMessage<>(scope, owner, held, reader.andThen(function), released);
     }
 }

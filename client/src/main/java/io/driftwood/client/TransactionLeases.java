@@ -6,8 +6,10 @@ import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Limit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -121,7 +123,7 @@ final class TransactionLeases {
         private final HandleOwner owner;
         private final List<Receiving> receives = new ArrayList<>();
         private final Set<Access.Acknowledge> given = new LinkedHashSet<>();
-        private final Set<Access.Acknowledge> callersOwn = new LinkedHashSet<>();
+        private final Map<Access.Acknowledge, LeasedMessage<?>> callersOwn = new LinkedHashMap<>();
 
         OfAttempt(HandleOwner owner) {
             this.owner = owner;
@@ -143,7 +145,7 @@ final class TransactionLeases {
 
         void acknowledge(LeasedMessage<?> lease) {
             synchronized (TransactionLeases.this) {
-                callersOwn.add(lease.held.acknowledgement());
+                callersOwn.put(lease.held.acknowledgement(), lease);
             }
         }
 
@@ -153,7 +155,10 @@ final class TransactionLeases {
          */
         Collection<Access> acknowledgements() {
             synchronized (TransactionLeases.this) {
-                List<Access> all = new ArrayList<>(callersOwn);
+                for (LeasedMessage<?> lease : callersOwn.values())
+                    if (lease.released.get())
+                        throw new LeaseEndedException("the message had been released before it was acknowledged");
+                List<Access> all = new ArrayList<>(callersOwn.keySet());
                 for (Receiving receiving : receives) {
                     AwaitedFuture<Optional<Message>> result = receiving.result;
                     boolean hasEnded = result.isDone();
@@ -174,7 +179,7 @@ final class TransactionLeases {
         List<Access> giveUp() {
             for (Receiving receiving : receives) receiving.result.cancel(false);
             synchronized (TransactionLeases.this) {
-                return Stream.concat(callersOwn.stream(), given.stream())
+                return Stream.concat(callersOwn.keySet().stream(), given.stream())
                         .<Access>map(Access.ExpectLease::new)
                         .toList();
             }

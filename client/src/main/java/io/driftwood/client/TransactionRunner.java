@@ -231,7 +231,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             ChangeSet changes;
             try {
                 changes = tx.end(thrown == null);
-            } catch (BadArgumentException | OutOfBoundsException wrong) {
+            } catch (BadArgumentException | OutOfBoundsException | LeaseEndedException wrong) {
                 bodyEnded(null, wrong);
                 return;
             }
