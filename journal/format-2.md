@@ -38,4 +38,8 @@ branches inside a record, messages, tickets, and enough writes for a checkpoint.
 
 Its first run found that a waiting message was described twice, since the common reader took every message to have the runtime's type.
 
-Format 2 is not in `SimulatedConversionTest`, whose driver is written against a simulator that this release lacks. So a forced recovery in format 2, and a bucket that is frozen in mid-split, are covered only by reading.
+Format 2 is not in `SimulatedConversionTest`, whose driver is written against a simulator that this release lacks. `FirstReleaseCollectionsTest` lays out by hand what faults could leave: a bucket that is frozen
+in mid-split, and a lost bucket, value or branch. The frozen bucket and the lost value were handled, and [the other two were not](bugs/lost-bucket.md).
+
+A forced recovery on the release itself was tried once, and is in no test. After `ConvertTest`'s load, two of the four nodes were killed, and the directory and two shards were forced on. All four data directories, two of them from
+the earlier epoch, were converted, and everything read back. The survivors had every entry, so that run lost nothing.

@@ -76,6 +76,7 @@ public final class DamageSurvey {
             if (header == null) return null;
             List<String> indexes = List.of();
             if (header.type() == Parts.LIST) belowInList(header);
+            else if (Format2.isMap(header)) ofMapOfFormat2(header);
             else if (header.type() == Parts.MAP) indexes = ofMap(header);
             boolean isSound = lostParts + brokenParts + lostValues == 0 && indexes.isEmpty();
             return isSound ? null : new Damaged(name, lostParts, brokenParts, lostValues, indexes);
@@ -98,13 +99,28 @@ public final class DamageSurvey {
             countLostValues(part);
             return;
         }
-        for (int field = 0; field < part.refCount(); field++) {
-            try (Scope scope = heap.scope()) {
-                Ref link = part.getRef(field);
-                View child = link == null ? null : readPart(scope, link);
-                if (child != null) belowInList(child);
-            }
+        for (int field = 0; field < part.refCount(); field++) visit(part, field, this::belowInList);
+    }
+
+    private void visit(View parent, int field, Consumer<View> visitor) {
+        try (Scope scope = heap.scope()) {
+            Ref link = parent.getRef(field);
+            View child = link == null ? null : readPart(scope, link);
+            if (child != null) visitor.accept(child);
         }
+    }
+
+    /** No program has opened it since its conversion, or one is moving its entries to a successor. */
+    private void ofMapOfFormat2(View header) {
+        visit(header, Format2.TOP_BUCKET, this::belowInTrie);
+        if (header.refCount() > Format2.SUCCESSOR) visit(header, Format2.SUCCESSOR, map -> belowInTree(map, 0));
+    }
+
+    private void belowInTrie(View bucket) {
+        if (bucket.isNull(Format2.BRANCH)) countLostValues(bucket);
+        visit(bucket, Format2.BRANCH, branch -> {
+            for (int digit = 0; digit < branch.refCount(); digit++) visit(branch, digit, this::belowInTrie);
+        });
     }
 
     private void countLostValues(View holder) {

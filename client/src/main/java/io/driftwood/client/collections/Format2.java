@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Migrates a collection that was stored in disk format 2, when it is first opened. {@code driftwood convert} can't do that, since it
@@ -27,23 +30,27 @@ import io.driftwood.client.typed.TypedTransaction;
  *
  * Each step checks in its own transaction that it is still to be done. So any number of programs may take them at once, the next one
  * goes on where another died, and one that is late can't bring back a key that has been removed since.
+ *
+ * <p>A forced recovery may have lost any part. The rest could still be used then, so it must open now.
  */
 final class Format2 {
+    private static final Logger LOG = LoggerFactory.getLogger(HeapMap.class);
+
     private static final int LIST_FAN_OUT = 1024;
 
     // The references of a map's header.
-    private static final int TOP_BUCKET = 0;
-    private static final int SUCCESSOR = 1;
+    static final int TOP_BUCKET = 0;
+    static final int SUCCESSOR = 1;
 
     /** A bucket that has split points to a branch, which lists its children. Its other references are the values of its keys. */
-    private static final int BRANCH = 0;
+    static final int BRANCH = 0;
 
     private Format2() {}
 
     /** Reads a collection's header, after migrating the collection if that is due. */
     static View readHeader(Schema schema, TypedScope scope, Ref header) {
         View found = scope.raw().read(header);
-        if (isList(found)) Parts.reshape(() -> scope.raw().transact(tx -> migrateList(tx, header)));
+        if (isList(found)) Parts.reshape(() -> migrateList(scope.raw(), found));
         else if (isMap(found)) Parts.reshape(() -> migrateMap(schema, scope, header));
         else return found;
         return scope.raw().read(header);
@@ -54,7 +61,7 @@ final class Format2 {
     }
 
     /** Its one long was the seed of its hash, which was the id of its top bucket. */
-    private static boolean isMap(View header) {
+    static boolean isMap(View header) {
         return header.type() == Parts.MAP
                 && header.bytesCount() == 0
                 && header.refCount() > 0
@@ -63,12 +70,21 @@ final class Format2 {
                 && header.getLong(0) == header.getId(TOP_BUCKET);
     }
 
-    private static boolean migrateList(Transaction tx, Ref header) {
+    private static boolean migrateList(Scope scope, View header) {
+        boolean isFirstBranchLost = !header.isNull(0) && !scope.exists(header.getId(0));
+        return scope.transact(tx -> migrateList(tx, header.ref(), isFirstBranchLost));
+    }
+
+    private static boolean migrateList(Transaction tx, Ref header, boolean isFirstBranchLost) {
         View old = tx.read(header);
         if (!isList(old)) return false;
         Ref firstBranch = old.getRef(0);
-        Ref firstPage = firstBranch == null ? null : tx.read(firstBranch).getRef(0);
-        if (firstBranch != null) tx.setRef(firstBranch, 0, null);
+        // A lost branch stands for its first page too, so that calls there go on saying that it is lost.
+        Ref firstPage = firstBranch;
+        if (firstBranch != null && !isFirstBranchLost) {
+            firstPage = tx.read(firstBranch).getRef(0);
+            tx.setRef(firstBranch, 0, null);
+        }
         Draft others = Draft.of(Parts.LIST_BRANCH, LIST_FAN_OUT, 0, 0);
         boolean hasOthers = false;
         for (int branch = 1; branch < LIST_FAN_OUT; branch++) {
@@ -112,6 +128,11 @@ final class Format2 {
 
     private static void moveAllBelow(Schema schema, Ref bucket, HeapMap<String, Object> to) {
         try (TypedScope scope = schema.scope()) {
+            // A branch was made in the batch that linked it, so it is never lost without its bucket.
+            if (schema.heap().hasHadLoss() && !scope.raw().exists(bucket.id())) {
+                LOG.warn("A map is migrated without the keys of its bucket {}, which was lost in a recovery", bucket);
+                return;
+            }
             // A split emptied the bucket as it linked the branch. One that was cut short has left the entries here.
             Ref branch = scope.raw().getRef(bucket, BRANCH);
             if (branch == null) {
