@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -53,8 +53,10 @@ record CredentialTexts(Path directory, List<String> names, List<String> texts) {
             if (text.equals(earlier.text(name))) continue;
             if (text.isBlank()) throw new IllegalArgumentException(directory.resolve(name) + " is empty");
             if (name.endsWith(".sha256"))
-                digests(name, complaint -> {
-                    throw new IllegalArgumentException(complaint);
+                digests(name, (line, complaint) -> {
+                    // One that the process started with is no sign of that, and would keep a withdrawn token in force.
+                    if (earlier.text(name).lines().noneMatch(line::equals))
+                        throw new IllegalArgumentException(complaint);
                 });
             else if (!name.equals(Credentials.TOKEN_FILE) && !Pem.isWhole(text))
                 throw new IllegalArgumentException(directory.resolve(name) + " is cut short, or is not in PEM form");
@@ -77,10 +79,10 @@ record CredentialTexts(Path directory, List<String> names, List<String> texts) {
 
     /** One bad line shuts out only its own token, so it does not keep a node from starting. */
     List<String> digests(String name) {
-        return digests(name, complaint -> LOG.warn("{}", complaint));
+        return digests(name, (line, complaint) -> LOG.warn("{}", complaint));
     }
 
-    private List<String> digests(String name, Consumer<String> onBadLine) {
+    private List<String> digests(String name, BiConsumer<String, String> onBadLine) {
         List<String> digests = new ArrayList<>();
         List<String> lines = text(name).lines().toList();
         for (int i = 0; i < lines.size(); i++) {
@@ -88,8 +90,10 @@ record CredentialTexts(Path directory, List<String> names, List<String> texts) {
             Matcher digest = DIGEST.matcher(line);
             if (digest.matches()) digests.add(digest.group(1).toLowerCase(Locale.ROOT));
             else if (!line.isBlank())
-                onBadLine.accept("line " + (i + 1) + " of " + directory.resolve(name)
-                        + " admits no token, since it is not one digest of 64 hexadecimal digits");
+                onBadLine.accept(
+                        lines.get(i),
+                        "line " + (i + 1) + " of " + directory.resolve(name)
+                                + " admits no token, since it is not one digest of 64 hexadecimal digits");
         }
         return digests;
     }

@@ -48,6 +48,21 @@ class CredentialTextsTest {
         assertRefused(directory, "Save it as UTF-8");
     }
 
+    @Test
+    void aBadLineThatANodeStartedWithDoesNotKeepATokenFromBeingWithdrawn(@TempDir Path directory) throws IOException {
+        String name = Credentials.PROGRAM_DIGESTS_FILE;
+        String kept = "; the planners\n" + HEX + "\n";
+        Files.writeString(directory.resolve(name), Credentials.digest("leaked") + "\n" + kept);
+        CredentialTexts atStart = read(directory, name);
+
+        Files.writeString(directory.resolve(name), kept);
+        read(directory, name).checkChangesSince(atStart);
+        assertEquals(List.of(HEX), read(directory, name).digests(name));
+
+        Files.writeString(directory.resolve(name), kept.substring(0, 40));
+        assertThrows(IllegalArgumentException.class, () -> read(directory, name).checkChangesSince(atStart));
+    }
+
     private static CredentialTexts read(Path directory, String name) {
         return CredentialTexts.read(directory, List.of(name));
     }
