@@ -51,6 +51,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [collections-18](collections-18.md) | the registry of types could be removed like any root | fixed |
 | [operations-8](operations-8.md) | a backup that was unpacked over live directories restored nothing | fixed |
 | [operations-15](operations-15.md) | `why` called a live object garbage | fixed |
+| [lost-bucket](lost-bucket.md) | one lost part kept a whole collection of disk format 2 from ever opening | fixed |
 | [collections-7](collections-7.md) | the example brought back a cancelled booking | fixed |
 | [collections-19](collections-19.md) | the example's history stopped at 4,097 scans, and dropped those that came late | fixed |
 
@@ -62,6 +63,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [bad-seed](bad-seed.md) | one stray seed failed a connect, or led it to another cluster | fixed |
 | [blocked-loop](blocked-loop.md) | a callback that blocked held up every call, and the lease | fixed |
 | [closed-client-kept](closed-client-kept.md) | every client that had been closed stayed on the Java heap | fixed |
+| [old-bad-line](old-bad-line.md) | a stray line in a file of digests kept a withdrawn token in force | fixed |
 | [security-1](security-1.md) | strangers with no credentials ended secured nodes | fixed |
 | [security-2](security-2.md) | small writes to large objects during a checkpoint doubled a node's memory | fixed |
 | [storage-2](storage-2.md) | a heap that once held small objects filled every disk | fixed |
@@ -126,6 +128,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 
 | id | what went wrong | |
 |---|---|---|
+| [ready-while-founding](ready-while-founding.md) | `cluster up` returned while a restored cluster still let no program in | fixed |
 | [tester-back-2](tester-back-2.md) | an `open` that had built one index said that it had no effect | fixed |
 | [tester-back-1](tester-back-1.md) | a message that a successor had inherited was lost in silence when the JVM exited | fixed |
 | [tester-back-3](tester-back-3.md) | a message was lost in silence if an abandoned receive's take was never answered | fixed |

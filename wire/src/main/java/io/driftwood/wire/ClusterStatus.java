@@ -9,7 +9,7 @@ import java.util.List;
  * @param cluster 0 until the cluster has formed
  * @param protocol the version of the protocol that is in force
  * @param coordinator the node that leads the directory, or 0 if this is only what one node knows by itself
- * @param ready whether the named roots have a shard, and every shard is open and has a leader
+ * @param ready whether any founding has ended, the named roots have a shard, and every shard is open and has a leader
  * @param settled whether, besides, every group has just the members that it should, and is led from where it should be
  * @param problems what is wrong, in plain words; empty when all is well
  * @param notices what is worth knowing and does no harm, in plain words

@@ -41,7 +41,9 @@ public final class StatusBuilder {
         List<ClusterStatus.Group> shards =
                 map.shards().stream().map(this::group).toList();
         ClusterStatus.Group directory = group(map.directoryGroup());
-        boolean ready = map.rootShard() != 0 && shards.stream().allMatch(shard -> shard.open() && shard.leader() != 0);
+        boolean ready = map.rootShard() != 0
+                && !map.ancestry().isFounding()
+                && shards.stream().allMatch(shard -> shard.open() && shard.leader() != 0);
         boolean settled = ready
                 && isAtRest(directory, map.directoryGroup())
                 && isEveryShardAtRest(shards)
