@@ -4,6 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static io.driftwood.simulator.world.World.US;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -205,6 +206,6 @@ class DearPacketsTest {
 
     private <T> T await(CompletableFuture<T> call) {
         assertTrue(world.runUntil(call::isDone, 20 * SECOND));
-        return call.join();
+        return assertDoesNotThrow(() -> call.join());
     }
 }
