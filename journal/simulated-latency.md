@@ -3,6 +3,8 @@
 **Decision.** Give the simulator's turns a cost, and use it for the network that we can't rent. At 400 nodes it gives a p50 / p99 of 2.9 / 6.1 ms, within the target of 10. At first it gave 6.1 / 12.0.
 On the real network it is right about the median and too hopeful about the tail ([results/earlier-scaling.md](../results/earlier-scaling.md#a-simulation-of-an-ordinary-network)).
 
+The model has since been given [more costs, skew and longer runs](dear-packets.md), under which this design has a p99 of 38 ms.
+
 ## The model
 
 A process is one loop. A turn takes all that has come, and lasts as long as its costs; its packets leave one after another. The costs were set before the
