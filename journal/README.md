@@ -106,6 +106,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 |---|---|---|
 | [Runs of cells](runs.md) | Give each word of 64 slots one block of cells, and sweep by clearing bits | A sweep went from 25 ns an object to 3, and a checkpoint from 33 to 5. Reads gained nothing |
 | [A node's time for a replan](node-cost.md) | A thread for a busy loop's writes, losers logged as guards, huge pages, and fewer Java collections | Overloaded nodes did 306,000 to 384,000 replans a second, from 278,000 to 333,000 |
+| [Checking the tuned data path](checking-the-tuning.md) | Read the changes, and then make their rare paths common | Two bugs in the client's listener, and no wrong answer |
 | [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
 | [The heap's boundary](heap-boundary.md) | Check every access against the header, undo from before-images, and fuzz against a model | One request ended every node; the checks cost 2 ns an object in a mark, and nothing measurable in a request |
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
