@@ -58,6 +58,13 @@ Leaving groups that save no packets changed no run that I made: with a round tri
 
 One more change came from the slowest 1%. A read that had left with no term check, and was answered after a report had begun, waited for a hedge though no check was on its way. It now asks at once, which took 400 nodes from 5.5 to 5.3.
 
+## On real processes
+
+`-Ddriftwood.grouping=thrifty` forces all this on a small cluster. These were single runs on four cores of a busy machine. Three nodes at 3,000 replans a second then took 6.8 packets for each and had 1.7 / 4.8, against 10.1 and 1.7 / 5.0.
+
+Torture's seed 785071, with `--nodes 4 --grouping thrifty`, had no wrong answer in 271,000 calls, through three faults. **It broke promise 7:** a transaction that began 1.7 s before the first pause was refused after 2,009 ms.
+The same seed without the saving broke it too, with 2,013 ms, so it looks like [the waits on cold JVMs](loose-ends.md). It was not traced.
+
 ## Wrong guesses
 
 - **Passing reads on saves no packets by itself.** It only moves half of them from the planner to the nodes. Hence the convoy, whose price is that a read is lost with a shard that is away, and is sent again after 0.1 s.
