@@ -9,6 +9,7 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.VersionRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -265,10 +266,19 @@ public final class SimulatedProcess implements Loop, Network {
     public void kill(boolean silently) {
         if (!alive) return;
         for (SimulatedProcess loop : loops()) loop.alive = false;
+        // Not at once, since it may have been killed in the middle of its own turn.
+        world.after(0, () -> loops().forEach(SimulatedProcess::forgetActor));
         host.process = null;
         host.refuses = !silently;
         if (silently) return;
         resetConnections();
+    }
+
+    /** Others' links go on pointing to a dead process, and would keep all that every life of every node ever had. */
+    private void forgetActor() {
+        actor = null;
+        afterTurn = () -> {};
+        Stream.of(heldUp, input, programsInput, messages).forEach(Collection::clear);
     }
 
     /** Breaks every connection to and from this process. Those who opened them will connect again. */
