@@ -46,7 +46,13 @@ Five of the six runs fell behind on cold JVMs, and did not recover. A shard hold
 held room on other shards. So each shard filled with commits that were half prepared.
 
 Now such a commit lets go, and counts as a conflict. With the limit cut to 256, on four crowded cores and with 10,000 offered, 1,468 a second were done and 48 won before, and 9,987 and 6,412 after. That is one run each.
-**The table has not been run again since,** so that this was its only cause is not proved.
+
+The first command was then run three times in turn. The later commit also has the tuning of nodes and planners, so the gain is not this cure's alone. The host took the cores in each one's first run.
+
+| | done of 60,000 | won | p99 there, ms | p99 at 20,000 |
+|---|---|---|---|---|
+| `2e002ddd` | 16,813; 15,228; 59,719 | 6,277; 884; 31,556 | missed; missed; 610 | 675; 47; 46 |
+| `78f83beb` | 25,120; 59,907; 59,909 | 7,497; 42,654; 37,244 | missed; 33; 124 | 132; 15; 17 |
 
 ## Other things tried
 
