@@ -34,7 +34,8 @@ public final class StaleAttemptScenario {
     /** Returns the object's shard, or 0 if there was no room for it. */
     public int prepare() {
         if (!workload.world.runUntil(() -> pair.size() == 2, 5 * SECOND)) return 0;
-        for (int i = 0; i < 7; i++) {
+        // In a full heap no write succeeds, and each would only wait out its second.
+        for (int i = 0; i < 7 && (i < 2 || latestSeen > 0); i++) {
             write();
             step(pair.getFirst(), StaleAttemptScenario::advance);
         }
