@@ -26,3 +26,7 @@ In turn, with `--warm-up 20`. The release's runs were of 12 s and three cycles. 
 | `e8dca077` | 240,000 | 169,000 to 172,000 | 4.7, 4.1, 3.8 | 10.8, 9.9, 8.3 | 24 to 25 | 17 | 1,830 to 1,859 |
 
 Neither side was saturated: the nodes used six cores of eight, and the planners four. The commit was 60% of the mean and about half of the slowest 1%. So what limits the rate within 10 ms is now the commit's latency, with its two syncs on a disk that all four nodes share, and the busiest node's loop.
+
+## A node killed and restarted
+
+Three runs at `e8dca077`, with `--rate 168000 --warm-up 12 --seconds 32 --kill-at 2 --restart-at 6`, missed nothing. Their p99 was 56, 56 and 77 ms. From 2 s after the kill, the worst seconds had 61, 75 and 322 ms, so **the aim of 20 is missed.** Stored objects reached 1.45, 1.60 and 1.51 times the live ones.

@@ -29,7 +29,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **Memory outside the budget:** a prepare's effects, up to 16 MiB for a shard, and the queues between a node's loops, 44 MiB for each further loop. Frames that those drop are not told to credit.
 - **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit.
 - **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
-- **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no write, and the limit is unchanged.
+- **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no object. The limit is unchanged, so **any change of schedule can still fail that test.**
   A least rest between cycles for a shard that is full of live data was tried first, and was not enough for that seed. It was not kept, so such a shard still has cycles with no rest.
 - **Four planted bugs survived 400 seeds** at that commit, and were given no more: `contact-at-acknowledgement`, `lost-edge-keeps-garbage`, `loops-share-numbers` and `pre-outage-not-traced`.
 - **Stopping three nodes one after another drops the first from every group** (R9). If the last then never returns, the directory has one member, and it takes a salvage. At `8f28e373`, `recover --gone` would have done.

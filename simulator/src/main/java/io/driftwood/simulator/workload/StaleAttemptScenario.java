@@ -34,13 +34,17 @@ public final class StaleAttemptScenario {
     /** Returns the object's shard, or 0 if there was no room for it. */
     public int prepare() {
         if (!workload.world.runUntil(() -> pair.size() == 2, 5 * SECOND)) return 0;
-        // In a full heap no write succeeds, and each would only wait out its second.
-        for (int i = 0; i < 7 && (i < 2 || latestSeen > 0); i++) {
+        // In a full heap the object is never made, and each step would only wait out its second.
+        for (int i = 0; i < 7 && (i < 2 || hasObject()); i++) {
             write();
             step(pair.getFirst(), StaleAttemptScenario::advance);
         }
         Ref shared = pair.getFirst().fixture(ROOT);
         return shared == null || pair.getLast().fixture(ROOT) == null ? 0 : shared.homeShard();
+    }
+
+    private boolean hasObject() {
+        return pair.stream().anyMatch(program -> program.fixture(ROOT) != null);
     }
 
     public SimulatedHost reader() {
