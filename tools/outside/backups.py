@@ -1,5 +1,5 @@
 """Backups of a cluster that is under load, and what the history is once one has been restored."""
-import shutil, threading, time
+import json, os, re, threading, time
 import manual
 from calls import IN_DOUBT, life
 from nemesis import Nemesis
@@ -12,6 +12,29 @@ class Backups(Nemesis):
             span = self._back_up()
         if not span: raise Stuck("backup failed with no fault: see commands.log")
         self._restore_elsewhere(span)
+
+    def backup_read_with_no_cluster(self):
+        """A program reads every key of the backup itself, and must find what the restored cluster then has."""
+        span = self._back_up()
+        if not span: raise Stuck("backup failed with no fault: see commands.log")
+        self._restore_elsewhere(span, first=self._read_the_backup)
+
+    def _read_the_backup(self):
+        rig = self.rig
+        part = f"{rig.home}/data-backup/" + self.dice.choice(sorted(os.listdir(f"{rig.home}/data-backup")))
+        os.rename(part, f"{rig.home}/data-part")
+        self._require(not manual.passes_as_a_backup(rig), "D34", "a partial backup was passed")
+        os.rename(f"{rig.home}/data-part", part)
+        self._require(manual.passes_as_a_backup(rig), "D34", "a whole backup was refused")
+        lines = manual.export(rig)
+        named = {ref for line in lines for ref in re.findall(r'"(\d+:\d+:\d+)"', line)}
+        self._require(named and named == {line["ref"] for line in map(json.loads, lines) if "root" not in line}, "D34", "an export names an object that it lacks")
+        self._read_everything("report")
+
+    def _read_everything(self, mode):
+        reader = self.rig.run(mode)
+        self.rig.stop(reader, seconds=300)
+        self.notes[mode] = reader.life
 
     def backup_under_faults(self):
         """One node after another is killed, paused or cut off while the command runs. It may give up, and must then succeed on a whole cluster."""
@@ -40,7 +63,7 @@ class Backups(Nemesis):
         start = now()
         return [start, now()] if manual.back_up_online(self.rig) else None
 
-    def _restore_elsewhere(self, span):
+    def _restore_elsewhere(self, span, first=lambda: None):
         """On another number of nodes, at new addresses. All of it is read before any load runs. Then the cluster gets its old size back."""
         rig, size = self.rig, len(self.nodes)
         rig.stop_everything()
@@ -48,8 +71,9 @@ class Backups(Nemesis):
         for node in list(self.nodes):
             self._remove_node(node)
         self.nodes += [self._new_box() for _ in range(self.notes["restored_on"])]
+        first()
         manual.restore_by_a_plan(rig)
-        rig.start_programs(first=lambda: rig.stop(rig.run("survey"), seconds=300))
+        rig.start_programs(first=lambda: self._read_everything("survey"))
         time.sleep(5)
         while len(self.nodes) < size:
             self._add_node()

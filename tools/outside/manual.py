@@ -3,24 +3,49 @@ import os, re, shutil, subprocess, time
 import power
 
 GRACE = 20
+HTTP_PORT = 21001
 
 
 def node_options(rig, node):
     """What a node is started with, the first time and every other."""
     settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": f"{GRACE}s",
-                "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m"}
+                "http": f"{node.ip}:{HTTP_PORT}", "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m"}
     if node.zone: settings["zone"] = node.zone
     # The number of shards would otherwise follow that of the loops.
     if rig.loops: settings.update({"loops": rig.draw_loops(), "shards-per-node": 1})
     settings.update(rig.settings)
-    return [f"--{name}={value}" for name, value in settings.items()] + ["--insecure"]
+    return [f"--{name}={value}" for name, value in settings.items()] + [f"--credentials={rig.credentials}/node" if rig.credentials else "--insecure"]
 
 
 def found(rig):
     """Once, for a new cluster."""
+    if rig.credentials: make_credentials(rig, rig.credentials)
     rig.start(*rig.nodes)
     done = rig.command("init", f"--cluster={rig.name}", "--wait=90s")
     if done.returncode: raise RuntimeError(f"the cluster was not founded: {done.stdout}")
+
+
+def make_credentials(rig, directory):
+    subprocess.run([f"{rig.release}/driftwood", "certs", directory], check=True, stdout=subprocess.DEVNULL)
+
+
+def append(source, target):
+    with open(source) as new, open(target, "a") as old:
+        old.write(new.read())
+
+
+def replace_credentials(rig):
+    """Yields the new set's directory after each of the three steps, once every process has had time to read the files."""
+    new = f"{rig.home}/data-credentials-new"
+    make_credentials(rig, new)
+    trusted = ["node/ca.pem", "program/ca.pem", "operator/ca.pem", "node/program-tokens.sha256", "node/operator-tokens.sha256"]
+    shown = ["node/node.pem", "node/node.key", "program/token", "operator/token"]
+    for put, files in (append, trusted), (shutil.copy, shown), (shutil.copy, trusted):
+        for file in files:
+            put(f"{new}/{file}", f"{rig.credentials}/{file}")
+        time.sleep(4)
+        yield new
+    shutil.rmtree(new)
 
 
 def back_up(rig):
@@ -33,7 +58,7 @@ def restore(rig):
     """Every program is stopped, and so is each of rig.nodes, which are the nodes of the backup. It leaves those running."""
     rig.name += "-restored"
     backup, restored = f"{rig.home}/data-backup", f"{rig.home}/data-restored"
-    subprocess.run([f"{rig.home}/build/driftwood", "restore", "--from", backup, "--to", restored, "--cluster", rig.name], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([f"{rig.release}/driftwood", "restore", "--from", backup, "--to", restored, "--cluster", rig.name], check=True, stdout=subprocess.DEVNULL)
     for node in rig.nodes:
         shutil.rmtree(node.data)
         os.rename(f"{restored}/{os.path.basename(node.data)}", node.data)
@@ -49,11 +74,19 @@ def back_up_online(rig):
     return rig.command("backup", f"--to={rig.home}/data-backup").returncode == 0
 
 
+def passes_as_a_backup(rig):
+    return subprocess.run([f"{rig.release}/driftwood", "restore", "--from", f"{rig.home}/data-backup"], capture_output=True).returncode == 0
+
+
+def export(rig):
+    return subprocess.run([f"{rig.release}/driftwood", "export", "--from", f"{rig.home}/data-backup"], check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+
+
 def restore_by_a_plan(rig):
     """The old cluster is stopped, and rig.nodes are new ones. It leaves those running."""
     rig.name, rig.seeds = rig.name + "-r", ",".join(node.address for node in rig.nodes[:5])
     backup, plan = f"{rig.home}/data-backup", f"{rig.home}/plan"
-    restore = [f"{rig.home}/build/driftwood", "restore", "--from", backup, "--plan", plan]
+    restore = [f"{rig.release}/driftwood", "restore", "--from", backup, "--plan", plan]
     subprocess.run(restore + ["--cluster", rig.name, "--nodes", ",".join(node.address for node in rig.nodes)], check=True, stdout=subprocess.DEVNULL)
     for node in rig.nodes:
         subprocess.run(restore + ["--node", node.address, "--to", node.data], check=True, stdout=subprocess.DEVNULL)

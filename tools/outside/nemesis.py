@@ -38,6 +38,10 @@ class Nemesis:
         yield
         self.notes.setdefault("expect", []).append(dict(what=what, promises=promises, start=start, end=now(), **details))
 
+    def _require(self, holds, promises, otherwise):
+        """For what a command or a probe shows, which is in no program's record."""
+        self.notes.setdefault("required", []).append(dict(holds=bool(holds), promises=promises, otherwise=otherwise, start=now()))
+
     @contextlib.contextmanager
     def _unnoticed(self):
         """What befalls one node costs an election, and no more."""
