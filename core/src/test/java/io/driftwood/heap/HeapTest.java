@@ -143,6 +143,19 @@ class HeapTest {
     }
 
     @Test
+    void soIsOneWhoseObjectsAreMadeOneAtATime() {
+        long first = heap.create();
+        long ref = first;
+        // Each generation gives out all 64 slots of the word.
+        for (int i = 0; i < (64 << Refs.COUNT_BITS) + 10; i++) {
+            heap.free(Refs.slot(ref));
+            ref = heap.create();
+            assertFalse(heap.contains(first));
+        }
+        assertEquals(1, Refs.slot(ref) / 64);
+    }
+
+    @Test
     void aNewEraNeverRepeatsAReferenceThatWasLost() {
         Heap ahead = new Heap(1);
         long lost = ahead.create();

@@ -38,6 +38,23 @@ class SweepPaceTest {
         }
     }
 
+    /** The clock stands still, so only allocation moves the sweep on after its first batch. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "300000, 6"})
+    void objectsInRunsCountAnEighthEach(int allocatedInMark, double pace) {
+        try (Rig rig = new Rig(1 << 30)) {
+            allocate(rig, 6 * GARBAGE);
+            rig.barrierOn(1);
+            rig.trace(1);
+            allocate(rig, allocatedInMark);
+            rig.command(new GcCommand.Sweep(1));
+            int before = rig.follower.objects().length;
+            allocate(rig, BORN_IN_SWEEP);
+            int freed = before + BORN_IN_SWEEP - rig.follower.objects().length;
+            assertEquals(8 * pace, (double) freed / BORN_IN_SWEEP, pace);
+        }
+    }
+
     @Test
     void objectsInRunsGoAtFourMillionASecond() {
         try (Rig rig = new Rig(1 << 30)) {

@@ -5,13 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.timing.FloodedCluster.Ended;
 import io.driftwood.simulator.timing.FloodedCluster.Scarcity;
+import io.driftwood.simulator.world.World;
 import io.driftwood.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 20, whatever is full, and however many programs fill it. */
 @Slow
@@ -52,17 +53,18 @@ class CreditTest {
     }
 
     /** Credit that was granted for cheap calls would let in seconds of costly ones, and their queue would then stand. */
-    @ParameterizedTest(name = "{0} times as costly")
-    @ValueSource(ints = {2, 3, 5})
-    void aFloodOfCallsThatHaveBecomeCostlyLeavesNoLongQueue(int times) {
-        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1)) {
-            cluster.offer(0.8, 2);
-            cluster.makeRequestsCostlier(times);
-            cluster.offer(2.0 / times, 10);
-            Ended flood = cluster.offer(2.0 / times, 10);
+    @ParameterizedTest(name = "{0} ms each, after {1} in each ms")
+    @CsvSource({"2, 1", "3, 1", "5, 1", "2, 10", "3, 10", "5, 10"})
+    void aFloodOfCallsThatHaveBecomeCostlyLeavesNoLongQueue(int costMs, int cheapPerMs) {
+        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1, World.MS / cheapPerMs)) {
+            cluster.offer(0.8 * cheapPerMs, 2);
+            cluster.makeRequestsCostlier(costMs * cheapPerMs);
+            cluster.offer(2.0 / costMs, 10);
+            Ended flood = cluster.offer(2.0 / costMs, 10);
             assertEquals(0, flood.times.failed(), flood::toString);
-            assertTrue(flood.times.done() >= 0.8 * 10 * Scarcity.LOOP.callsPerSecond / times, flood::toString);
+            assertTrue(flood.times.done() >= 0.8 * 10 * Scarcity.LOOP.callsPerSecond / costMs, flood::toString);
             assertTrue(flood.times.refused() > 0 && flood.times.doneMs(50) < 600, flood::toString);
+            assertTrue(flood.meanMs() < 600, flood::toString);
         }
     }
 }

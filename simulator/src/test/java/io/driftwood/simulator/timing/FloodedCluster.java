@@ -62,9 +62,14 @@ final class FloodedCluster implements AutoCloseable {
     static final class Ended {
         final ReplanTimes times = new ReplanTimes();
         final int[] doneByProgram;
+        private long doneNs;
 
         Ended(int programs) {
             doneByProgram = new int[programs];
+        }
+
+        long meanMs() {
+            return doneNs / times.done() / MS;
         }
 
         int leastDone() {
@@ -96,13 +101,18 @@ final class FloodedCluster implements AutoCloseable {
     private Ended ended;
 
     FloodedCluster(Scarcity scarcity, int programCount, long seed) {
+        this(scarcity, programCount, seed, MS);
+    }
+
+    /** @param requestNs what a request takes a node at first, if its loop is what is full */
+    FloodedCluster(Scarcity scarcity, int programCount, long seed, long requestNs) {
         this.scarcity = scarcity;
         random = new SeededRandom(seed);
         value = new byte[scarcity.valueBytes];
         random.nextBytes(value);
         ended = new Ended(programCount);
         boolean isLoop = scarcity == Scarcity.LOOP || scarcity == Scarcity.LOOP_WITH_READS;
-        CostModel costs = isLoop ? CostModel.ORDINARY.withWork(MS, 25 * US) : CostModel.ORDINARY;
+        CostModel costs = isLoop ? CostModel.ORDINARY.withWork(requestNs, 25 * US) : CostModel.ORDINARY;
         var net = new SimulatedNetwork(world, random.split(), costs);
         Tuning tuning = Tuning.PRODUCTION.withSync(costs.syncNs());
         shadows = new ShadowShards(world, tuning.collector());
@@ -157,6 +167,7 @@ final class FloodedCluster implements AutoCloseable {
         if (failure == null) {
             ended.times.done(tookNs, true);
             ended.doneByProgram[caller]++;
+            ended.doneNs += tookNs;
         } else if (failure instanceof OverloadedException || failure.getCause() instanceof OverloadedException) {
             ended.times.refused(tookNs);
         } else {
