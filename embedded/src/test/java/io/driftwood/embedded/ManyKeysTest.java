@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -236,6 +238,46 @@ class ManyKeysTest {
                     436,
                     map.getAll(scope, entries(64, 500, Parcel::new).keySet()).size());
             assertEquals(436, answers.get());
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    @Immutable
+    record Label(byte[] code, List<Long> stops) {}
+
+    @Test
+    void aCallerMayFillTheSameArrayAndListForEachEntry(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Label.class);
+        Index<Label, Long> byStop = Index.ofEach("stop", Long.class, Label::stops);
+        Label reused = new Label(new byte[1], new ArrayList<>(List.of(0L)));
+        LongFunction<Label> labelOf = key -> {
+            reused.code[0] = (byte) key;
+            reused.stops.set(0, key);
+            return reused;
+        };
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var plain = HeapMap.create(schema, Long.class, Label.class);
+                var indexed = HeapMap.create(schema, Long.class, Label.class, byStop)) {
+            for (HeapMap<Long, Label> map : List.of(plain, indexed)) {
+                map.put(scope, 3L, labelOf.apply(99));
+                map.load(LongStream.range(0, 10).mapToObj(key -> Map.entry(key, labelOf.apply(key))), _ -> {});
+                LongStream.range(10, 22)
+                        .<CompletableFuture<?>>mapToObj(key -> switch ((int) (key % 3)) {
+                            case 0 -> map.putAsync(scope, key, labelOf.apply(key));
+                            case 1 -> map.putIfAbsentAsync(scope, key, labelOf.apply(key));
+                            default -> map.putAllAsync(scope, Map.of(key, labelOf.apply(key)));
+                        })
+                        .toList()
+                        .forEach(heap::await);
+                for (long key = 0; key < 22; key++) {
+                    Label stored = requireNonNull(map.get(scope, key));
+                    assertEquals(key, stored.code[0]);
+                    assertEquals(List.of(key), stored.stops);
+                }
+            }
+            assertEquals(
+                    LongStream.range(0, 22).boxed().toList(),
+                    indexed.find(scope, byStop, Range.all()).map(HeapEntry::key).toList());
         }
     }
 }

@@ -333,7 +333,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** Leave any array or list in the value as it is until the future has completed. Calls in flight together take effect in any order. */
     public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, V value) {
-        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.of(value));
+        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.copyOf(value));
     }
 
     public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, Handle<V> value) {
@@ -341,7 +341,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     public final CompletableFuture<@Nullable Handle<V>> putIfAbsentAsync(Context context, K key, V value) {
-        return writeAsync(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.of(value));
+        return writeAsync(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.copyOf(value));
     }
 
     public final CompletableFuture<@Nullable Handle<V>> removeAsync(Context context, K key) {
@@ -358,14 +358,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     public final CompletableFuture<Void> putAllAsync(Context context, Map<? extends K, ? extends V> entries) {
         Map<K, V> given = new LinkedHashMap<>(entries);
+        given.replaceAll((key, value) -> EntryWrite.Value.copyOf(value).requireRecord());
         return Pace.promise(opened.with(context, parts -> many(async, parts).putAll(context, given)));
     }
 
     /**
      * Puts any number of entries, many times as fast as other calls can, and returns how many. Of two with one key, the later wins.
      * Others may use the map meanwhile, and see the entries come in no particular order. It takes up to a third of the Java heap. If it
-     * fails after any entry has gone in, that is a {@link io.driftwood.client.PartlyDoneException}: load them all again. Leave any
-     * array or list in a value as it is until this has returned.
+     * fails after any entry has gone in, that is a {@link io.driftwood.client.PartlyDoneException}: load them all again.
      *
      * @param progress is told now and then, on this thread, how many have been saved so far
      */

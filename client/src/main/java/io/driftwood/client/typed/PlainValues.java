@@ -169,4 +169,10 @@ final class PlainValues {
         }
         throw new MalformedException("a number has no end");
     }
+
+    /** It shares no array or list with the original. */
+    static @Nullable Object copyOf(@Nullable Object plain) {
+        List<Ref> refs = new ArrayList<>();
+        return decode(encode(plain, refs), refs::get);
+    }
 }

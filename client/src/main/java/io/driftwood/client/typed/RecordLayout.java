@@ -51,6 +51,8 @@ final class RecordLayout {
     private final AddedFields.Known known;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
+    private final MethodHandle fromComponents;
+    private final boolean mayChangeInPlace;
 
     static RecordLayout of(Class<?> type) {
         return OF_CLASS.get(type);
@@ -75,6 +77,11 @@ final class RecordLayout {
         known = new AddedFields.Known(refCount, longCount, bytesCount);
         decoder = buildDecoder();
         encoder = buildEncoder();
+        fromComponents = shape.constructor
+                .asFixedArity()
+                .asType(shape.constructor.type().generic())
+                .asSpreader(Object[].class, slots.size());
+        mayChangeInPlace = slots.stream().anyMatch(Slot::mayChangeInPlace);
     }
 
     private static int rowLength(List<Component> places, ToIntFunction<Component> field) {
@@ -155,6 +162,23 @@ final class RecordLayout {
             added = own.over(added);
         }
         return fill(added.draft(known), value, origin);
+    }
+
+    /** See {@link Schema#copyOf}. */
+    Object copyOf(Object value) {
+        if (!mayChangeInPlace) return value;
+        @Nullable Object[] components = new Object[slots.size()];
+        for (int i = 0; i < components.length; i++)
+            components[i] = slots.get(i).copyOf(slots.get(i).member().valueIn(value));
+        Object copy;
+        try {
+            copy = fromComponents.invokeExact(components);
+        } catch (Throwable e) {
+            throw RecordShape.unchecked(e);
+        }
+        Origin origin = shape.origins.of(value);
+        if (origin != null) shape.origins.remember(copy, origin);
+        return copy;
     }
 
     private @Nullable Origin originOf(Object value, Driftwood heap) {

@@ -65,15 +65,10 @@ final class Rewrites implements Deferred {
             return;
         }
         slot.storePlain(written, new Writes(tx, object));
+        // The body may go on to change an array that it has written.
         waiting.computeIfAbsent(new Target(tx.keep(object), slot), target -> new Waiting(stored, new ArrayList<>()))
                 .written
-                .add(copyOf(written));
-    }
-
-    /** The body may go on to change an array that it has written. */
-    private static @Nullable Object copyOf(@Nullable Object plain) {
-        List<Ref> refs = new ArrayList<>();
-        return PlainValues.decode(PlainValues.encode(plain, refs), refs::get);
+                .add(PlainValues.copyOf(written));
     }
 
     private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {

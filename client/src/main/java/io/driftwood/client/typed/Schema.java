@@ -116,6 +116,15 @@ public final class Schema {
         return layout.draft(value, number(layout), heap);
     }
 
+    /**
+     * A record that is stored as this one would be now, whatever becomes of this one's arrays and collections. For a call that stores it
+     * after it has returned to its caller.
+     */
+    @SuppressWarnings("unchecked")
+    public static <T> T copyOf(T record) {
+        return (T) RecordLayout.of(record.getClass()).copyOf(record);
+    }
+
     /** A shorter way to a new object's bytes. Null if the record was read with more than it has a place for. */
     @Nullable
     ImageBuilder imageOf(Record value) {

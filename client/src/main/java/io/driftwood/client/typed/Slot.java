@@ -78,6 +78,27 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         }
     }
 
+    /** Whether its value may be, or hold, an array, a collection or anything else that can be changed in place. */
+    boolean mayChangeInPlace() {
+        return kind != Kind.REFERENCE
+                && kind != Kind.NUMBER
+                && kind != Kind.STRING
+                && !member.javaType().isEnum();
+    }
+
+    /** It throws what storing the value would. */
+    @Nullable
+    Object copyOf(@Nullable Object value) {
+        if (value == null || !mayChangeInPlace()) return value;
+        if (kind == Kind.BYTES) return ((byte[]) value).clone();
+        if (kind == Kind.HANDLE_LIST) return new ArrayList<>((List<?>) value);
+        try {
+            return member.type().restore(PlainValues.copyOf(member.type().flatten(value, 0)));
+        } catch (RuntimeException e) {
+            throw member.cannotStore(e);
+        }
+    }
+
     /** Whether a newer program can store more in it than this one sees, so that a write must be merged with what it replaces. */
     boolean isMerged() {
         return member.type().structure() != Structure.Plain.VALUE;
