@@ -16,6 +16,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,12 @@ class FuturesInTransactionsTest {
             assertThrows(
                     RefusedException.class,
                     () -> scope.update(tx -> map.update(tx, "a", old -> {
-                        heap.await(map.putAsync(tx, "b", new Parcel(2)));
+                        // On this thread, a put that was answered at once would run its last step as the lock's holder.
+                        heap.await(CompletableFuture.completedFuture("b")
+                                .thenComposeAsync(
+                                        key -> map.putAsync(tx, key, new Parcel(2))
+                                                .thenApply(_ -> true),
+                                        Thread::startVirtualThread));
                         return new Parcel(1);
                     })));
         }
