@@ -42,7 +42,12 @@ part() {
     # As a job, since a shell goes on after an error in a command that is a condition.
     (trap - INT && "${@:2}") >"$log" 2>&1 </dev/null &
     wait $! && touch "$logs/$1.passed" || verdict=FAILED
-    lines=$(awk '/^\[INFO\] Results:/, /Tests run: [0-9]+, Fail/ { if (NF > 1) print; next } /^\[ERROR\] ./' "$log")
+    lines=$(awk '
+      /^\[INFO\] Running / { unfinished[$NF] = 1 }
+      /Tests run: .* -- in / { delete unfinished[$NF] }
+      /^\[INFO\] Results:/, /Tests run: [0-9]+, Fail/ { if (NF > 1) print; next }
+      /^\[ERROR\] ./
+      END { for (class in unfinished) print "Never ended: " class }' "$log")
     printf '\n== %s %s in %d s (%s)\n%s\n' "$1" $verdict $((SECONDS - began)) "${log#"$root"/}" "${lines:-$(tail -n 20 "$log")}"
   ) &
   $side_by_side || wait
