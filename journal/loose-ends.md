@@ -36,3 +36,11 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **Seed 37, at `b198d1fd`, is mended.** A power cut left a member with a copy of the founding state and no entry, so its log named no members, and it tried to recover the group alone. An invariant ended the node. It now waits for a log that names them. The first fix counted such a copy as none, and an independent reading found that a salvage would then have thrown it away.
 - **Rival `putAll`s in scopes queue for seconds on a small map with an index,** since they are then transactions. At `fe94e544` five took 2.2 to 2.8 s beside a build and a failed node, and one [ran out of time](../results/outside.md). Only the record was read.
 - **Torture's `new-credentials` still restarts every node after each step,** so only `CredentialChangeTest` changes them on real processes with no restart.
+
+## Two failures of the suite that never came again
+
+- **At `88129370` the `embedded` part never ended, once.** Its log was not kept, so the test is not known. It did not hang in 33 further runs on crowded cores, nor when the tests that race threads were repeated by themselves:
+  a loop that fails (608 times), overtaken writes (666), shared transactions (163) and blocked callbacks (110). It may be a call that never ends, which would be a bug of the client's, or `UnlinkingWhenFullTest`, which
+  tries for ever to be told that a shard is full. Those tests' timeouts did nothing, since they interrupt, and a blocking call heeds no interrupt. They now end the test and print every thread's stack.
+- **At `ff8772ee` a paused node of `DurabilityTest` stopped cleanly as it woke,** as it would on a signal, while a second suite on the machine was ending. No code of the test's asks for that, and a local cluster checks a process's
+  time of birth before it signals. The sender was not found.
