@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
 
 /** Draws results/charts from the tables in results/. At the project's root: {@code ./driftwood run tools/DrawCharts.java}. */
 public final class DrawCharts {
@@ -16,6 +17,7 @@ public final class DrawCharts {
     private static final String ORANGE = "#d55e00";
     private static final String GREY = "#888888";
     private static final int WIDTH = 760;
+    private static final List<String> SYSTEMS = List.of("Driftwood", "Valkey", "Valkey synced", "Hazelcast", "Ignite");
 
     /** A comma that has an even number of quotes after it, and so is not inside any. */
     private static final String SEPARATOR = ",(?=(?:[^\"]*\"[^\"]*\")*[^\"]*$)";
@@ -74,15 +76,14 @@ public final class DrawCharts {
         return rows;
     }
 
-    /** A row for each system in the latest session that ran Valkey, the quickest first. */
+    /** A row for each system, the quickest first. It has the runs of the session and commit that measured it last. */
     private String peers(List<Row> all) {
-        String session = all.stream()
-                .filter(run -> run.text("system").equals("Valkey"))
-                .toList()
-                .getLast()
-                .text("session");
+        Function<Row, String> series = run -> run.text("session") + " " + run.text("commit");
+        Map<String, String> latest = new HashMap<>();
+        for (Row run : all) if (SYSTEMS.contains(run.text("system"))) latest.put(run.text("system"), series.apply(run));
         List<Row> runs = all.stream()
-                .filter(run -> run.text("session").equals(session) && run.text("qualifies").equals("yes"))
+                .filter(run -> series.apply(run).equals(latest.get(run.text("system"))))
+                .filter(run -> run.text("qualifies").equals("yes"))
                 .sorted(Comparator.comparingDouble(run -> -run.number("replans_per_s")))
                 .toList();
         List<String> systems = runs.stream().map(run -> run.text("system")).distinct().toList();
