@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -85,7 +86,7 @@ class ManyKeysTest {
                 if (span.kind() == Span.Kind.READ) reads.add(span);
             });
             CompletableFuture<Void> asked = new CompletableFuture<>();
-            var _ = HeldLoop.during(heap, asked::join);
+            var _ = HeldLoop.during(heap, asked.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)::join);
             var done = scope.transactAsync(tx -> map.putAllAsync(tx, entries(0, 8, Crate::new)));
             asked.complete(null);
             heap.await(done);
@@ -241,7 +242,6 @@ class ManyKeysTest {
         }
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
     @Immutable
     record Label(byte[] code, List<Long> stops) {}
 

@@ -4,7 +4,6 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Handle;
-import io.driftwood.client.typed.Schema;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,6 @@ record EntryWrite<V>(
     record Value<V>(@Nullable V record, @Nullable Handle<V> handle) {
         static <V> Value<V> of(V record) {
             return new Value<>(Objects.requireNonNull(record, "a map's value cannot be null"), null);
-        }
-
-        /** For a write that goes on while its caller does, who may fill the same array for the next. */
-        static <V> Value<V> copyOf(V record) {
-            return of(Schema.copyOf(of(record).requireRecord()));
         }
 
         static <V> Value<V> at(@Nullable Handle<V> handle) {

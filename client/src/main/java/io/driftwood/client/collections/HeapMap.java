@@ -25,6 +25,7 @@ import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -333,7 +334,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** Leave any array or list in the value as it is until the future has completed. Calls in flight together take effect in any order. */
     public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, V value) {
-        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.copyOf(value));
+        return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.of(copyOf(value)));
     }
 
     public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, Handle<V> value) {
@@ -341,7 +342,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     public final CompletableFuture<@Nullable Handle<V>> putIfAbsentAsync(Context context, K key, V value) {
-        return writeAsync(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.copyOf(value));
+        return writeAsync(context, key, EntryWrite.IF_ABSENT, EntryWrite.Value.of(copyOf(value)));
     }
 
     public final CompletableFuture<@Nullable Handle<V>> removeAsync(Context context, K key) {
@@ -358,7 +359,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     public final CompletableFuture<Void> putAllAsync(Context context, Map<? extends K, ? extends V> entries) {
         Map<K, V> given = new LinkedHashMap<>(entries);
-        given.replaceAll((key, value) -> EntryWrite.Value.copyOf(value).requireRecord());
+        given.replaceAll((key, value) -> copyOf(value));
         return Pace.promise(opened.with(context, parts -> many(async, parts).putAll(context, given)));
     }
 
@@ -375,7 +376,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     final long load(
             Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
-        return many(blocking, opened.get(null)).load(entries, progress, maxRunBytes);
+        return many(blocking, opened.get(null))
+                .load(
+                        entries.map(entry -> new SimpleImmutableEntry<K, V>(entry.getKey(), copyOf(entry.getValue()))),
+                        progress,
+                        maxRunBytes);
     }
 
     /** Null, as either value, means that the key is absent. */
@@ -579,6 +584,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
         View value = Objects.requireNonNull(item.value());
         return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
+    }
+
+    /** For a write that goes on while its caller does, who may fill the same array for the next. */
+    private V copyOf(V value) {
+        return Schema.copyOf(type, EntryWrite.Value.of(value).requireRecord());
     }
 
     private byte[] encode(BTree tree, K key) {

@@ -43,7 +43,7 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]
         // Keys that Java tells apart may be one key here, as 1.0 and 1.00 are.
         Map<byte[], EntryWrite<V>> byKey = new TreeMap<>(Keys.ORDER);
         for (Map.Entry<? extends K, ? extends V> entry : entries.entrySet()) {
-            EntryWrite<V> write = toPut(entry.getKey(), EntryWrite.Value.of(entry.getValue()));
+            EntryWrite<V> write = toPut(entry);
             byKey.put(write.key(), write);
         }
         List<EntryWrite<V>> writes = List.copyOf(byKey.values());
@@ -58,14 +58,14 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]
     }
 
     long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
-        return new MapLoader<>(map, name, progress, maxRunBytes)
-                .load(entries.map(entry -> toPut(entry.getKey(), EntryWrite.Value.copyOf(entry.getValue()))));
+        return new MapLoader<>(map, name, progress, maxRunBytes).load(entries.map(this::toPut));
     }
 
     /** It is encoded now, so that a bad entry is found before any is written. */
-    private EntryWrite<V> toPut(K key, EntryWrite.Value<V> value) {
+    private EntryWrite<V> toPut(Map.Entry<? extends K, ? extends V> entry) {
+        EntryWrite.Value<V> value = EntryWrite.Value.of(entry.getValue());
         Draft encoded = map.tree().schema.encode(value.requireRecord());
-        return new EntryWrite<>(encoder.apply(key), EntryWrite.ALWAYS, value, encoded);
+        return new EntryWrite<>(encoder.apply(entry.getKey()), EntryWrite.ALWAYS, value, encoded);
     }
 
     /** It throws nothing, since other puts may be on their way already. */

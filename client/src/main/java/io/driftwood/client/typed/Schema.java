@@ -120,9 +120,8 @@ public final class Schema {
      * A record that is stored as this one would be now, whatever becomes of this one's arrays and collections. For a call that stores it
      * after it has returned to its caller.
      */
-    @SuppressWarnings("unchecked")
-    public static <T> T copyOf(T record) {
-        return (T) RecordLayout.of(record.getClass()).copyOf(record);
+    public static <T> T copyOf(Class<T> type, T record) {
+        return type.cast(RecordLayout.of(record.getClass()).copyOf(record));
     }
 
     /** A shorter way to a new object's bytes. Null if the record was read with more than it has a place for. */
