@@ -21,6 +21,18 @@ final class CyclePacer {
     /** Nothing shows that a program has let go of a reference, so cycles never stop. They only grow this much rarer. */
     private static final int MAX_IDLE_BACKOFF = 4;
 
+    /** A shard that has more than this share of its limit is short of room. */
+    private static final double FULL_SHARE = 0.9;
+
+    /**
+     * A cycle that frees less than this share of a shard's limit is not worth hurrying for. HotSpot draws the same line in
+     * its limit on the overhead of collection.
+     */
+    private static final double WORTHWHILE_SHARE = 0.02;
+
+    /** With short cycles that makes 0.8 s, so an allocation that waits for half of the default deadline still sees two. */
+    private static final int MAX_FULL_BACKOFF = 8;
+
     private final CollectorSettings settings;
 
     /** Each shard as it was at the last BARRIER_ON. */
@@ -31,6 +43,9 @@ final class CyclePacer {
 
     /** The same for each shard, taking its objects to be of one size. */
     private Map<Integer, Long> keptBytes = Map.of();
+
+    /** For each shard that the last cycle left full and could hardly help, how many times its least rest it now waits. */
+    private Map<Integer, Integer> fullBackoffs = Map.of();
 
     private long startedAtNs;
     private long endedAtNs;
@@ -71,6 +86,10 @@ final class CyclePacer {
         workNs = Math.min(cycleNs, 2 * (cycleNs - waitedNs));
         liveObjects = objects(shards) - allocatedSinceStart(shards);
         keptBytes = shards.stream().collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::keptBytes));
+        fullBackoffs = shards.stream()
+                .filter(this::isFullOfLiveData)
+                .collect(Collectors.toUnmodifiableMap(
+                        ShardGcStatus::shard, shard -> Math.min(2 * fullBackoff(shard), MAX_FULL_BACKOFF)));
         lastCycleWasBusy |= liveObjects != objects(atStart.values());
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
     }
@@ -82,6 +101,15 @@ final class CyclePacer {
     private long keptBytes(ShardGcStatus shard) {
         long kept = shard.objects() - allocatedSinceStart(List.of(shard));
         return kept <= 0 ? 0 : (long) ((double) shard.bytes() * kept / shard.objects());
+    }
+
+    private boolean isFullOfLiveData(ShardGcStatus shard) {
+        long freedBytes = atStart.getOrDefault(shard.shard(), shard).bytes() - keptBytes(shard);
+        return shard.bytes() > FULL_SHARE * shard.limitBytes() && freedBytes < WORTHWHILE_SHARE * shard.limitBytes();
+    }
+
+    private int fullBackoff(ShardGcStatus shard) {
+        return fullBackoffs.getOrDefault(shard.shard(), 1);
     }
 
     long lastCycleNs() {
@@ -120,13 +148,17 @@ final class CyclePacer {
     private boolean isPressed(ShardGcStatus shard, double growth, long nowNs) {
         long limitBytes = shard.limitBytes();
         // A full shard refuses allocations, so it shows no rate. References may have been dropped all the same.
-        if (shard.bytes() > 0.9 * limitBytes && nowNs - endedAtNs >= Math.max(cycleNs, settings.idleCycleNs() / 10))
-            return true;
+        long restNs = fullBackoff(shard) * Math.max(cycleNs, settings.idleCycleNs() / 10);
+        if (shard.bytes() > FULL_SHARE * limitBytes && nowNs - endedAtNs >= restNs) return true;
         ShardGcStatus before = atStart.get(shard.shard());
         if (before == null || shard.allocated() == before.allocated() || shard.objects() == 0) return false;
         double allocatedBytes = (double) (shard.allocated() - before.allocated()) * shard.bytes() / shard.objects();
         // Start while there is room for all that was allocated since the last start to be allocated again, and more.
-        return shard.bytes() + allocatedBytes * growth >= 0.9 * limitBytes;
+        double comingBytes = allocatedBytes * growth;
+        if (shard.bytes() + comingBytes < FULL_SHARE * limitBytes) return false;
+        // Live data alone may be over that line, and then a single allocation would start every cycle at once. The
+        // growth in bytes counts too, since the new objects may be far larger than the old ones.
+        return Math.max(comingBytes, (shard.bytes() - before.bytes()) * growth) >= WORTHWHILE_SHARE * limitBytes;
     }
 
     private long allocatedSinceStart(Collection<ShardGcStatus> shards) {
