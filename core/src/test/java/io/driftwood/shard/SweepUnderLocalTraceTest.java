@@ -41,7 +41,7 @@ class SweepUnderLocalTraceTest {
         rig.updateRoots(0, NOTHING, oldPlan);
 
         // A local collection begins, takes its roots, and starts on the many objects before the plan.
-        beginLocalCollection(10);
+        beginLocalCollection(2);
 
         // A replan keeps the shipment, and drops the old plan. The order's write goes to the other shard.
         long found = oldPlan;
@@ -73,17 +73,24 @@ class SweepUnderLocalTraceTest {
     }
 
     /**
-     * The edges that a write takes from one are shaded later. Those of four such objects are too many to keep, and the
-     * pass is given up, as it is for a sweep.
+     * The 8,000 edges that a write takes from one are shaded later. Those of 90 such objects are too many to keep, and the
+     * pass is given up. So it is for a sweep, and for an object that is too wide to be compared with its new image (G11).
      */
     @ParameterizedTest
-    @CsvSource({"1, true", "4, true", "1, false", "4, false"})
-    void whatOnlyAWideObjectLedToIsStillKept(int count, boolean isSwept) {
+    @CsvSource({
+        "1, 250000, true",
+        "4, 250000, true",
+        "1, 250000, false",
+        "4, 250000, false",
+        "80, 8000, false",
+        "90, 8000, false"
+    })
+    void whatOnlyAWideObjectLedToIsStillKept(int count, int width, boolean isSwept) {
         fillWithLiveObjects(100_000);
         long shipment = rig.allocate();
         long filler = rig.allocate();
         long[] wide = new long[count];
-        long[] refs = new long[250_000];
+        long[] refs = new long[width];
         Arrays.fill(refs, filler);
         for (int i = 0; i < count; i++) {
             if (i == count - 1) refs[0] = shipment;
@@ -91,7 +98,6 @@ class SweepUnderLocalTraceTest {
         }
         rig.updateRoots(0, NOTHING, wide);
         beginLocalCollection(10);
-        assertTrue(rig.leader.isTracingLocally());
 
         long newPlan = rig.allocate(getRef(wide[count - 1]));
         rig.setRoot(newPlan);
@@ -109,6 +115,7 @@ class SweepUnderLocalTraceTest {
         rig.allocate();
         rig.nowNs += 60_000_000_000L;
         turns(turns);
+        assertTrue(rig.leader.isTracingLocally());
     }
 
     private long getRef(long object) {
