@@ -114,6 +114,11 @@ record SeedPlan(
                 nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings, relinks, loops);
     }
 
+    /** One would fill a cramped heap, and each write to it would overflow a tiny remote queue and so end the cycle (G7). */
+    boolean hasRoomForWideObjects() {
+        return tuning.memoryLimitBytes() >= 1 << 20 && tuning.collector().maxRemoteSatb() >= 1 << 14;
+    }
+
     @Override
     public String toString() {
         return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s%s%n%s"

@@ -3,6 +3,7 @@ package io.driftwood.simulator;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.faults.CommitStep;
 import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.workload.StagedRace;
 import io.driftwood.simulator.world.InvariantViolation;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
@@ -42,6 +43,8 @@ public final class SeedRunner {
             "cycles: partial",
             "cycles: partial, in a clean outage",
             "done: by a program that had expired",
+            "done: migrate a wide object",
+            "done: rewrite a wide object",
             "failed: ChannelFullException",
             "failed: ExpiredException",
             "failed: HeapFullException",
@@ -58,6 +61,7 @@ public final class SeedRunner {
             "founding: a read says lost",
             "founding: a shard starts empty",
             "founding: a transaction in doubt",
+            "founding: garbage takes a lost object's slot",
             "founding: on a move",
             "founding: on an outbox",
             "founding: on one that was interrupted",
@@ -109,6 +113,7 @@ public final class SeedRunner {
         for (FaultKind fault : faults) if (fault.isStrike()) counts.put("fault: " + fault.word(), 0L);
         for (CommitStep step : CommitStep.values()) counts.put("ambush: " + step, 0L);
         for (String event : RARE_EVENTS) counts.put(event, 0L);
+        for (String event : StagedRace.EVENTS) counts.put(event, 0L);
     }
 
     /** The faults and rare events that no seed has met. */

@@ -16,6 +16,7 @@ import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
 import io.driftwood.simulator.founding.FoundingScene;
 import io.driftwood.simulator.workload.SimulatedProgram;
+import io.driftwood.simulator.workload.StagedRace;
 import io.driftwood.simulator.workload.StaleAttemptScenario;
 import io.driftwood.simulator.workload.StaleReadScenario;
 import io.driftwood.simulator.workload.Workload;
@@ -40,6 +41,9 @@ public final class Simulation {
     private static final int UPGRADE_EVERY = 3;
 
     private static final int PROTECTED_ROOT_PERCENT = 25;
+    private static final int WIDE_OBJECT_PERCENT = 15;
+    private static final int STAGED_RACE_PERCENT = 30;
+
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
 
@@ -56,6 +60,7 @@ public final class Simulation {
     private final FaultInjector injector;
     private final @Nullable FoundingScene founding;
     private final @Nullable UpgradeScene upgrade;
+    private final @Nullable StagedRace race;
 
     /** How much of an account is kept. It makes no difference to the run. */
     public enum Detail {
@@ -91,6 +96,11 @@ public final class Simulation {
                 : null;
         if (random.chance(SEVERAL_LOOPS_PERCENT)) workload.useSeveralLoops(random.split());
         if (collections == null && random.chance(PROTECTED_ROOT_PERCENT)) workload.beginProtecting(random.split());
+        boolean isRoomy = collections == null && plan.hasRoomForWideObjects();
+        if (isRoomy && random.chance(WIDE_OBJECT_PERCENT)) workload.beginRewritingAWideObject(random.split());
+        race = isRoomy && random.chance(STAGED_RACE_PERCENT)
+                ? new StagedRace(net, random.split(), shadows, workload)
+                : null;
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 
@@ -101,6 +111,7 @@ public final class Simulation {
     public static SeedResult run(
             long seed, Subject subject, Set<FaultKind> faults, Detail detail, Consumer<String> account) {
         World world = new World(detail == Detail.NONE ? null : account);
+        world.watchForSpins();
         Simulation simulation = new Simulation(world, seed, subject, faults, detail);
         try {
             if (simulation.collections == null) simulation.run();
@@ -146,6 +157,7 @@ public final class Simulation {
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
         await("placement never comes to rest", cluster::isAtRest);
+        if (race != null) stage(race);
         if (founding != null) founding.play();
     }
 
@@ -319,6 +331,14 @@ public final class Simulation {
         }
         heal();
         scenario.close();
+    }
+
+    private void stage(StagedRace staged) {
+        if (world.violation() != null) return;
+        cluster.onCycle(_ -> {});
+        staged.playOne(injector::leaveOnlyDeliveries);
+        injector.heal();
+        collectTheRest();
     }
 
     private ReclamationCheck collectUnderLoad(String complaint) {

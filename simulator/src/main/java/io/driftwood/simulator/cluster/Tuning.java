@@ -150,7 +150,8 @@ public record Tuning(
                 random.oneOf(100, 200, 400) * MS,
                 random.oneOf(5, 42),
                 random.oneOf(1, 4, 20),
-                random.oneOf(10, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
+                // G11: under the middle bound, a write that cuts over 64 references leaves the rest unsorted.
+                random.oneOf(10, 1 << 14, 1 << 14, 1 << 14, 1 << 20),
                 random.oneOf(2, 4, 64),
                 random.oneOf(1, 24, 24),
                 random.oneOf(1, 2, 4, 64),

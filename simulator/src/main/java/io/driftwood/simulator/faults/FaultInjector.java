@@ -359,6 +359,11 @@ public final class FaultInjector {
         return network.cutOneLink(anyVictim(), 3600 * SECOND);
     }
 
+    /** Until {@link #heal}, the shard is absent, though deliveries reach it and are acknowledged. */
+    public void leaveOnlyDeliveries(int shard) {
+        network.leaveOnlyDeliveries(shard, 3600 * SECOND);
+    }
+
     /** Either may be 0. */
     public record Absent(int shard, int program) {}
 

@@ -3,6 +3,7 @@ package io.driftwood.simulator.founding;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Batch;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.HeapFullException;
@@ -33,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first program of a founded cluster. It makes one call at a time, and runs the world until that has its outcome. */
@@ -40,6 +43,7 @@ final class FoundingAudit {
     private static final long PATIENCE_NS = 60 * SECOND;
     private static final int MAX_READS = 60;
     private static final int ALLOCATIONS_PER_SHARD = 6;
+    private static final int MAX_FILLING_ROUNDS = 8;
 
     private final World world;
     private final Cluster cluster;
@@ -147,6 +151,46 @@ final class FoundingAudit {
             }
         }
         for (Ref ref : List.copyOf(lost)) read(ref);
+    }
+
+    /** Puts garbage in the slot of an object that is lost and still pointed to. The lost reference must not keep that. */
+    void fillLostSlots() {
+        if (lost.isEmpty()) return;
+        long ref = lost.getFirst().id();
+        int[] others = IntStream.of(cluster.openShards())
+                .filter(shard -> shard != Refs.shard(ref))
+                .toArray();
+        // Its shard may be one that this cluster never had.
+        if (others.length == 0 || others.length == cluster.openShards().length) return;
+        try {
+            // A mark from another shard may come early, and is then checked whatever the tracer would do with a local
+            // edge.
+            Draft beside = Draft.of().refs(lost.getFirst());
+            Ref keeper = call(heap -> heap.allocate(Place.onShard(Refs.shard(ref)), beside));
+            call(heap -> heap.setRoot("keeper of a lost reference", keeper));
+            for (int round = 0; round < MAX_FILLING_ROUNDS && !isSlotTaken(ref); round++) {
+                Draft holder = Draft.of().refs(call(_ -> allocateWord(Refs.shard(ref))));
+                // L1: this exports them, or a local collection would free them whatever the mark found.
+                call(heap -> heap.allocate(Place.onShard(others[0]), holder));
+            }
+        } catch (HeapFullException full) {
+            world.log("there is no room to fill a lost object's slot");
+        }
+        if (isSlotTaken(ref)) world.count("founding: garbage takes a lost object's slot");
+    }
+
+    private CompletableFuture<Ref[]> allocateWord(int shard) {
+        Batch batch = scope.batch(Place.onShard(shard));
+        Ref[] made = Stream.generate(() -> batch.allocate(Draft.of()))
+                .limit(Long.SIZE)
+                .toArray(Ref[]::new);
+        return batch.commitAsync().thenApply(_ -> made);
+    }
+
+    private boolean isSlotTaken(long ref) {
+        return shadows.objects()
+                .longStream()
+                .anyMatch(other -> Refs.shard(other) == Refs.shard(ref) && Refs.slot(other) == Refs.slot(ref));
     }
 
     /** The cells of this ledger are only ever written all together. */

@@ -68,7 +68,6 @@ public final class FoundingScene {
         List<Moment> chosen = moments.choose();
         if (chosen.isEmpty()) return;
         first.close();
-        world.allowEvents(world.events() + 5_000_000);
         try {
             Remains restored = backups == null ? null : backups.restore();
             if (restored != null) found(restored, firstShadows, false);
@@ -171,6 +170,7 @@ public final class FoundingScene {
         // made once the run
         // had salvaged it: that was a third cluster, and no two ever meet.
         program.allocate(ref -> ancestry.hasLoss() && Refs.era(ref) == 0 && firstShadows.hasEverHad(ref));
+        program.fillLostSlots();
         program.close();
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.violation() == null

@@ -26,7 +26,7 @@ final class FurtherLoops {
             program.process().schedule(random.chance(60) ? 0 : random.spread(MS, 5000 * MS), () -> add(program));
     }
 
-    private void add(SimulatedProgram program) {
+    void add(SimulatedProgram program) {
         SimulatedProcess loop = program.process().addLoopWithSameClock();
         // A slow loop takes its instant for a report long after the others, and is late with what they post to it.
         loop.turnNs(random.oneOf(50, 50, 1000, 5000) * US);

@@ -270,6 +270,10 @@ public final class SimulatedProgram {
         fixtures.computeIfAbsent(root, _ -> hold(ref));
     }
 
+    void dropFixture(String root) {
+        Objects.requireNonNull(fixtures.remove(root)).scope.close();
+    }
+
     /** Some shard that this program has heard of, or anywhere. */
     public Place somewhere() {
         return placeOn(someShard());

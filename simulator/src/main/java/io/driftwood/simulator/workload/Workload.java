@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -109,16 +110,27 @@ public final class Workload implements ExternalRoots {
         onJoin = new FurtherLoops(world, luck)::giveTo;
     }
 
-    /** From now on the programs also relink long-lived trees, on top of the games. */
-    public void beginRelinking() {
-        relinkLater(new RelinkingWorkload(fixtures, random.split()));
+    void useOneLoop() {
+        onJoin = _ -> {};
     }
 
-    private void relinkLater(RelinkingWorkload relinking) {
-        world.after(relinking.nextGapNs(), () -> {
+    /** From now on the programs also relink long-lived trees, on top of the games. */
+    public void beginRelinking() {
+        var relinking = new RelinkingWorkload(fixtures, random.split());
+        keepPlaying(relinking::nextGapNs, relinking::playInOneOf);
+    }
+
+    /** From now on the programs also rewrite an object with hundreds of references. */
+    public void beginRewritingAWideObject(SeededRandom luck) {
+        var wide = new WideObjectWorkload(fixtures, luck);
+        keepPlaying(wide::nextGapNs, wide::playInOneOf);
+    }
+
+    private void keepPlaying(LongSupplier gapNs, Consumer<List<SimulatedProgram>> game) {
+        world.after(gapNs.getAsLong(), () -> {
             if (stopped) return;
-            relinking.playInOneOf(programs());
-            relinkLater(relinking);
+            game.accept(programs());
+            keepPlaying(gapNs, game);
         });
     }
 
@@ -126,15 +138,7 @@ public final class Workload implements ExternalRoots {
     public void beginProtecting(SeededRandom luck) {
         protectedRoot = new ProtectedRootWorkload(
                 context, new SimulatedOperator("protector", cluster, net, luck.split()), luck);
-        changeLater(protectedRoot);
-    }
-
-    private void changeLater(ProtectedRootWorkload root) {
-        world.after(root.nextGapNs(), () -> {
-            if (stopped) return;
-            root.playInOneOf(programs());
-            changeLater(root);
-        });
+        keepPlaying(protectedRoot::nextGapNs, protectedRoot::playInOneOf);
     }
 
     public StaleReadScenario staleReadScenario() {

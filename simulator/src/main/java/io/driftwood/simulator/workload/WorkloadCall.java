@@ -3,6 +3,7 @@ package io.driftwood.simulator.workload;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.Transaction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,17 @@ final class WorkloadCall<T extends @Nullable Object> {
         this.what = what;
         this.start = start;
         this.arguments = Arrays.stream(arguments).filter(Objects::nonNull).toList();
+    }
+
+    /** A transaction that reads nothing, and is tried once. */
+    static WorkloadCall<Boolean> blind(String what, Consumer<Transaction> writes, Ref... arguments) {
+        return new WorkloadCall<>(
+                what,
+                scope -> scope.async().transactOnce(tx -> {
+                    writes.accept(tx);
+                    return CompletableFuture.completedFuture(true);
+                }),
+                arguments);
     }
 
     WorkloadCall<T> writing(Ref shell) {

@@ -63,6 +63,10 @@ public final class SimulatedProcess implements Loop, Network {
 
     private long busyUntilNs;
     private long busyNs;
+    private long lastTurnNs;
+
+    /** How many turns in a row were asked for at the very instant of the turn before. */
+    private int turnsWithoutSleep;
 
     SimulatedProcess(SimulatedHost host, SeededRandom random) {
         this.host = host;
@@ -175,6 +179,8 @@ public final class SimulatedProcess implements Loop, Network {
     private void beginTurn() {
         if (inTurn) return;
         inTurn = true;
+        turnsWithoutSleep = world.nowNs() == lastTurnNs ? turnsWithoutSleep + 1 : 0;
+        world.beforeTurn(host, turnsWithoutSleep);
         long busyForNs = busyUntilNs - world.nowNs();
         world.after(!hasCosts ? 1 + random.below(turnNs) : busyForNs > 0 ? busyForNs : WAKE_NS, endTurn);
     }
@@ -186,6 +192,7 @@ public final class SimulatedProcess implements Loop, Network {
             heldUp.add(hasCosts ? () -> {} : () -> inTurn = false);
             return;
         }
+        lastTurnNs = world.nowNs();
         boolean hasSlept = world.nowNs() > busyUntilNs;
         spend(overheads.turnNs() + (hasSlept ? overheads.wakeNs() : 0));
         while (!input.isEmpty()) input.remove().run();

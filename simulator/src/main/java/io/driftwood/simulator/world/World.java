@@ -13,11 +13,13 @@ public final class World {
     public static final long US = 1_000;
     public static final long MS = 1_000_000;
     public static final long SECOND = 1_000_000_000;
+    static final long MAX_EVENTS = 5_000_000;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<String, Long> counts = new HashMap<>();
     private final @Nullable Consumer<String> account;
-    private long maxEvents = 5_000_000;
+    private long maxEvents = MAX_EVENTS;
+    private @Nullable SpinCheck spins;
     private long nowNs;
     private long scheduled;
     private long hash;
@@ -59,7 +61,8 @@ public final class World {
             } catch (RuntimeException | Error crash) {
                 crashed(crash);
             }
-            if (scheduled > maxEvents) fail("the run spins", "over " + maxEvents + " events");
+            if (spins != null) spins.afterEvent();
+            else if (scheduled > maxEvents) fail("the run spins", "over " + maxEvents + " events");
         }
         return violation == null;
     }
@@ -70,6 +73,15 @@ public final class World {
 
     public void allowEvents(long most) {
         maxEvents = most;
+    }
+
+    /** For a run of no set length: {@link SpinCheck} takes the place of the limit on all its events. */
+    public void watchForSpins() {
+        spins = new SpinCheck(this);
+    }
+
+    void beforeTurn(SimulatedHost host, int turnsWithoutSleep) {
+        if (spins != null) spins.beforeTurn(host, turnsWithoutSleep);
     }
 
     public long events() {
