@@ -44,8 +44,8 @@ final class CyclePacer {
     /** The same for each shard, taking its objects to be of one size. */
     private Map<Integer, Long> keptBytes = Map.of();
 
-    /** For each shard that the last cycle left full and could hardly help, how many times its least rest it now waits. */
-    private Map<Integer, Integer> fullBackoffs = Map.of();
+    /** The shards that the last cycle left full, and could hardly help. */
+    private Map<Integer, FullShard> fullShards = Map.of();
 
     private long startedAtNs;
     private long endedAtNs;
@@ -60,6 +60,12 @@ final class CyclePacer {
     private int idleBackoff = 1;
     private boolean hurried = true;
     private boolean lastCycleWasBusy;
+
+    /**
+     * @param bytes what it held as that cycle ended
+     * @param backoff how many times its least rest it now waits
+     */
+    private record FullShard(long bytes, int backoff) {}
 
     CyclePacer(CollectorSettings settings) {
         this.settings = settings;
@@ -86,10 +92,11 @@ final class CyclePacer {
         workNs = Math.min(cycleNs, 2 * (cycleNs - waitedNs));
         liveObjects = objects(shards) - allocatedSinceStart(shards);
         keptBytes = shards.stream().collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::keptBytes));
-        fullBackoffs = shards.stream()
+        fullShards = shards.stream()
                 .filter(this::isFullOfLiveData)
                 .collect(Collectors.toUnmodifiableMap(
-                        ShardGcStatus::shard, shard -> Math.min(2 * fullBackoff(shard), MAX_FULL_BACKOFF)));
+                        ShardGcStatus::shard,
+                        shard -> new FullShard(shard.bytes(), Math.min(2 * fullBackoff(shard), MAX_FULL_BACKOFF))));
         lastCycleWasBusy |= liveObjects != objects(atStart.values());
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
     }
@@ -105,11 +112,13 @@ final class CyclePacer {
 
     private boolean isFullOfLiveData(ShardGcStatus shard) {
         long freedBytes = atStart.getOrDefault(shard.shard(), shard).bytes() - keptBytes(shard);
-        return shard.bytes() > FULL_SHARE * shard.limitBytes() && freedBytes < WORTHWHILE_SHARE * shard.limitBytes();
+        return shard.bytes() > (FULL_SHARE - WORTHWHILE_SHARE) * shard.limitBytes()
+                && freedBytes < WORTHWHILE_SHARE * shard.limitBytes();
     }
 
     private int fullBackoff(ShardGcStatus shard) {
-        return fullBackoffs.getOrDefault(shard.shard(), 1);
+        FullShard full = fullShards.get(shard.shard());
+        return full == null ? 1 : full.backoff;
     }
 
     long lastCycleNs() {
@@ -154,11 +163,13 @@ final class CyclePacer {
         if (before == null || shard.allocated() == before.allocated() || shard.objects() == 0) return false;
         double allocatedBytes = (double) (shard.allocated() - before.allocated()) * shard.bytes() / shard.objects();
         // Start while there is room for all that was allocated since the last start to be allocated again, and more.
-        double comingBytes = allocatedBytes * growth;
-        if (shard.bytes() + comingBytes < FULL_SHARE * limitBytes) return false;
-        // Live data alone may be over that line, and then a single allocation would start every cycle at once. The
-        // growth in bytes counts too, since the new objects may be far larger than the old ones.
-        return Math.max(comingBytes, (shard.bytes() - before.bytes()) * growth) >= WORTHWHILE_SHARE * limitBytes;
+        if (shard.bytes() + allocatedBytes * growth < FULL_SHARE * limitBytes) return false;
+        FullShard full = fullShards.get(shard.shard());
+        if (full == null) return true;
+        // Its live data alone is at that line, so a single allocation would start every cycle at once. This goes by
+        // bytes, since the new objects may be far smaller or larger than the old ones.
+        double bytesPerNs = (double) (shard.bytes() - full.bytes) / Math.max(1, nowNs - endedAtNs);
+        return bytesPerNs * (nowNs - startedAtNs) * growth >= WORTHWHILE_SHARE * limitBytes;
     }
 
     private long allocatedSinceStart(Collection<ShardGcStatus> shards) {
