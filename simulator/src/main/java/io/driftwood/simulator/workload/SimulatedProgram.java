@@ -195,6 +195,7 @@ public final class SimulatedProgram {
     private void finish(WorkloadCall<?> call, Scope scope) {
         context.callTook(world.nowNs() - call.startNs);
         calls.remove(call);
+        world.callEnded();
         scope.close();
         onOutcome.run();
     }

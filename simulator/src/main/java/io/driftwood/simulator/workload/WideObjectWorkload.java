@@ -90,8 +90,10 @@ final class WideObjectWorkload {
                 "rewrite a wide object",
                 tx -> {
                     Draft next = Draft.of(0, width, 0, 0);
-                    for (int field = 0; field < width; field++)
-                        if (fields.get(field) instanceof Ref shell) next.setRef(field, tx.keep(shell));
+                    for (int field = 0; field < width; field++) {
+                        Ref shell = fields.get(field);
+                        if (shell != null) next.setRef(field, tx.keep(shell));
+                    }
                     tx.setFields(tx.keep(shelf), next);
                 },
                 held));

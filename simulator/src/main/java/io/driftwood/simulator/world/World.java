@@ -80,6 +80,11 @@ public final class World {
         spins = new SpinCheck(this);
     }
 
+    /** One of the workload's calls has its outcome. */
+    public void callEnded() {
+        if (spins != null) spins.callEnded();
+    }
+
     void beforeTurn(SimulatedHost host, int turnsWithoutSleep) {
         if (spins != null) spins.beforeTurn(host, turnsWithoutSleep);
     }
