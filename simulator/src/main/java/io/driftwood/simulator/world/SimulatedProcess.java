@@ -180,7 +180,7 @@ public final class SimulatedProcess implements Loop, Network {
         if (inTurn) return;
         inTurn = true;
         turnsWithoutSleep = world.nowNs() == lastTurnNs ? turnsWithoutSleep + 1 : 0;
-        world.beforeTurn(host, turnsWithoutSleep);
+        world.beforeTurn(host.toString(), turnsWithoutSleep);
         long busyForNs = busyUntilNs - world.nowNs();
         world.after(!hasCosts ? 1 + random.below(turnNs) : busyForNs > 0 ? busyForNs : WAKE_NS, endTurn);
     }

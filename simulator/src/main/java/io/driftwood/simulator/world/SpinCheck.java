@@ -48,7 +48,7 @@ final class SpinCheck {
         return (int) (ofSecond % eventsBefore.length);
     }
 
-    void beforeTurn(SimulatedHost host, int turnsWithoutSleep) {
+    void beforeTurn(String host, int turnsWithoutSleep) {
         if (turnsWithoutSleep > MAX_TURNS_WITHOUT_SLEEP)
             world.fail("a loop spins", host + " has taken " + turnsWithoutSleep + " turns without sleeping");
     }

@@ -85,7 +85,7 @@ public final class World {
         if (spins != null) spins.callEnded();
     }
 
-    void beforeTurn(SimulatedHost host, int turnsWithoutSleep) {
+    void beforeTurn(String host, int turnsWithoutSleep) {
         if (spins != null) spins.beforeTurn(host, turnsWithoutSleep);
     }
 
