@@ -322,6 +322,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stopped cycles | fixed |
 | [shuffled-wide-object](shuffled-wide-object.md) | shuffling the references of a very wide object often enough makes cycles give up | fixed |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
+| [reads-behind-a-write](reads-behind-a-write.md) | a program's reads waited for a stalled disk, behind its own writes | fixed |
 | [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [slow-adoption](slow-adoption.md) | a coordinator that was slow to begin took running nodes for missing | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |

@@ -20,6 +20,9 @@ public final class RequestFrame {
     @Nullable
     Link sentTo;
 
+    /** How many WRITEs the session had numbered before this frame. */
+    long writesBefore;
+
     /** A1: the credit that it has taken. */
     long costBytes;
 

@@ -80,6 +80,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private SessionListener[] listeners = {};
     private long lastNumber;
     private long lastWrite;
+    private long writesNumbered;
     private long term;
 
     private long nextDeadlineNs;
@@ -184,8 +185,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (writes.queued() > 0 && !leader.isConnected()) {
             locator.check();
         } else {
-            while (writes.canSend(writes.apart) && hasRoom(leader)) send(pack(writes, writes.apart), leader);
-            while (writes.canSend(writes.ready) && hasRoom(leader)) send(pack(writes, writes.ready), leader);
+            while (canWrite(writes.apart, leader)) send(pack(writes, writes.apart), leader);
+            while (canWrite(writes.ready, leader)) send(pack(writes, writes.ready), leader);
         }
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
     }
@@ -202,18 +203,28 @@ public final class ShardSession implements LeaderLocator.Pinger {
                         < Math.min(roundTripNs, STALL_NS) / PACED_TURNS;
     }
 
-    /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
-    private boolean hasRoom(Link leader) {
-        boolean tooFarAhead = !frames.isEmpty()
-                && frames.get(frames.size() - 1).number - resolved() >= MessageType.MAX_WRITES_IN_FLIGHT - 1;
-        return !tooFarAhead && leader.queuedBytes() < MAX_LINK_BYTES;
+    private static boolean hasRoom(Link leader) {
+        return leader.queuedBytes() < MAX_LINK_BYTES;
+    }
+
+    /**
+     * M2. The shard keeps a write's results until every frame up to it is resolved, so writes must not run far ahead of a lost frame.
+     * Reads neither count nor wait, or a stalled disk would soon stop them too (journal/bugs/reads-behind-a-write.md).
+     */
+    private boolean canWrite(ArrayDeque<Request> queue, Link leader) {
+        long unresolved = frames.isEmpty() ? 0 : writesNumbered - frames.get(0).writesBefore;
+        return writes.canSend(queue) && unresolved < MessageType.MAX_WRITES_IN_FLIGHT && hasRoom(leader);
     }
 
     private RequestFrame pack(Lane lane, ArrayDeque<Request> queue) {
         RequestFrame frame = lane.pack(queue, ++lastNumber, lastWrite, requestsPerFrame, loop.now());
         frames.add(frame);
         sessions.inFlight.sent(frame.size());
-        if (frame.writes) lastWrite = frame.number;
+        frame.writesBefore = writesNumbered;
+        if (frame.writes) {
+            lastWrite = frame.number;
+            writesNumbered++;
+        }
         return frame;
     }
 
