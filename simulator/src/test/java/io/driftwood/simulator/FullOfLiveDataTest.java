@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One shard is full of objects that a program holds, so cycles can do next to nothing for it. */
+/** For a minute, one shard has been full of objects that a program holds, so cycles can do next to nothing for it. */
 @Slow
 class FullOfLiveDataTest extends ThreeNodeCase {
     private static final long WATCHED_NS = 15 * SECOND;
@@ -46,6 +46,7 @@ class FullOfLiveDataTest extends ThreeNodeCase {
             assertTrue(world.runUntil(made::isDone, 30 * SECOND));
         } while (!made.isCompletedExceptionally());
         assertInstanceOf(HeapFullException.class, made.exceptionNow());
+        world.runFor(62 * SECOND);
     }
 
     @Test

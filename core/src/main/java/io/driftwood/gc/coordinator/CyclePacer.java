@@ -33,6 +33,9 @@ final class CyclePacer {
     /** With short cycles that makes 0.8 s, so an allocation that waits for half of the default deadline still sees two. */
     private static final int MAX_FULL_BACKOFF = 8;
 
+    /** A shortage often passes, and calls with short deadlines need prompt cycles meanwhile. So there is no backoff for this long. */
+    private static final long EAGER_NS = 60_000_000_000L;
+
     private final CollectorSettings settings;
 
     /** Each shard as it was at the last BARRIER_ON. */
@@ -44,7 +47,7 @@ final class CyclePacer {
     /** The same for each shard, taking its objects to be of one size. */
     private Map<Integer, Long> keptBytes = Map.of();
 
-    /** The shards that the last cycle left full, and could hardly help. */
+    /** The shards that the last cycle left full. */
     private Map<Integer, FullShard> fullShards = Map.of();
 
     private long startedAtNs;
@@ -63,9 +66,10 @@ final class CyclePacer {
 
     /**
      * @param bytes what it held as that cycle ended
+     * @param sinceNs since when every cycle has left it full
      * @param backoff how many times its least rest it now waits
      */
-    private record FullShard(long bytes, int backoff) {}
+    private record FullShard(long bytes, long sinceNs, int backoff) {}
 
     CyclePacer(CollectorSettings settings) {
         this.settings = settings;
@@ -93,10 +97,8 @@ final class CyclePacer {
         liveObjects = objects(shards) - allocatedSinceStart(shards);
         keptBytes = shards.stream().collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::keptBytes));
         fullShards = shards.stream()
-                .filter(this::isFullOfLiveData)
-                .collect(Collectors.toUnmodifiableMap(
-                        ShardGcStatus::shard,
-                        shard -> new FullShard(shard.bytes(), Math.min(2 * fullBackoff(shard), MAX_FULL_BACKOFF))));
+                .filter(shard -> shard.bytes() > (FULL_SHARE - WORTHWHILE_SHARE) * shard.limitBytes())
+                .collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::leftFull));
         lastCycleWasBusy |= liveObjects != objects(atStart.values());
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
     }
@@ -110,10 +112,12 @@ final class CyclePacer {
         return kept <= 0 ? 0 : (long) ((double) shard.bytes() * kept / shard.objects());
     }
 
-    private boolean isFullOfLiveData(ShardGcStatus shard) {
+    private FullShard leftFull(ShardGcStatus shard) {
+        FullShard before = fullShards.get(shard.shard());
+        long sinceNs = before == null ? endedAtNs : before.sinceNs;
         long freedBytes = atStart.getOrDefault(shard.shard(), shard).bytes() - keptBytes(shard);
-        return shard.bytes() > (FULL_SHARE - WORTHWHILE_SHARE) * shard.limitBytes()
-                && freedBytes < WORTHWHILE_SHARE * shard.limitBytes();
+        boolean backsOff = endedAtNs - sinceNs >= EAGER_NS && freedBytes < WORTHWHILE_SHARE * shard.limitBytes();
+        return new FullShard(shard.bytes(), sinceNs, backsOff ? Math.min(2 * fullBackoff(shard), MAX_FULL_BACKOFF) : 1);
     }
 
     private int fullBackoff(ShardGcStatus shard) {
@@ -165,7 +169,7 @@ final class CyclePacer {
         // Start while there is room for all that was allocated since the last start to be allocated again, and more.
         if (shard.bytes() + allocatedBytes * growth < FULL_SHARE * limitBytes) return false;
         FullShard full = fullShards.get(shard.shard());
-        if (full == null) return true;
+        if (full == null || full.backoff == 1) return true;
         // Its live data alone is at that line, so a single allocation would start every cycle at once. This goes by
         // bytes, since the new objects may be far smaller or larger than the old ones.
         double bytesPerNs = (double) (shard.bytes() - full.bytes) / Math.max(1, nowNs - endedAtNs);

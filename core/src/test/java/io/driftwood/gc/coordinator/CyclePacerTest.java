@@ -10,6 +10,7 @@ import io.driftwood.gc.ShardGcStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CyclePacerTest {
@@ -66,9 +67,12 @@ class CyclePacerTest {
         long allocated;
         long nowMs;
 
+        /** It has been full for a minute, and had no backoff in the first half of that. */
         PacedShard(long live) {
             this.live = live;
             stored = live;
+            assertEquals(Set.of(100L), Set.copyOf(restsMs(200, 0)));
+            pass(30_000, 0);
         }
 
         /** Runs so many cycles, and gives the rest that follows each. */
