@@ -15,6 +15,9 @@ import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.WakeMessage;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>But optimism is unfair, since the quick always beat the slow. So one that keeps losing claims its objects at their shards, and
  *       waits for its turn there. So, at once, does one whose loop has lately found a long queue there.
  *       By step 1, each loop has only one claimant for a field.
+ *   <li>A shard wakes it as the one before it leaves. It leaves each participant's queue with its prepare, and the home's with its decision.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -76,6 +80,10 @@ public final class Contention {
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
+
+    /** Those who wait for their turns, by the token with which a shard would wake each. */
+    private final Map<Long, Contender> byToken = new HashMap<>();
+static int X(String n,int d){return Integer.getInteger(n,d);}
     private long lastNumber;
     private final OwnQueues queues = new OwnQueues();
     private final HotObjects hot = new HotObjects();
@@ -94,6 +102,12 @@ public final class Contention {
 
     public void end(CallFailure why) {
         for (Contender contender : List.copyOf(waiting)) contender.stopWaiting(why);
+    }
+
+    /** Step 5. */
+    public void woken(int shard, long token) {
+        Contender contender = byToken.get(token);
+        if (contender != null && contender.round != null) contender.round.woken(shard);
     }
 
     /** Step 1. Null if the commit may be sent. */
@@ -161,6 +175,8 @@ public final class Contention {
         /** Its loop has lately stood in a long queue for one of its objects, so attempts out of turn would be wasted. */
         private boolean expectsQueue;
 
+        private boolean hasLostInTurn;
+
         private long attemptNs;
         /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
         private long paceNs;
@@ -192,6 +208,7 @@ public final class Contention {
             waitsSinceNs = loop.now();
             attemptNs = tookNs;
             conflict = why;
+            hasLostInTurn |= hasTurn();
             caller = next;
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
@@ -205,7 +222,10 @@ public final class Contention {
             int wait = ++phase;
             // One that has its turn at the shards is ahead of its own program's others, who may be waiting behind it
             // there.
-            if (hasTurn() || queues.ahead(place) == null) {
+            OwnQueues.Waiter ahead = queues.ahead(place);
+            boolean followsClaimant = ahead != null && ahead.hasClaimed && byToken.size() < X("k",0);
+            expectsQueue |= followsClaimant;
+            if (hasTurn() || ahead == null || followsClaimant) {
                 // After a first loss the winner has gone, and its own program's others will queue behind it.
                 beginTurn(obstacle != null && losses < 2 ? 0 : loop.random().nextLong(2 * paceNs));
                 return;
@@ -238,7 +258,7 @@ public final class Contention {
         private void beginTurn(long backOffNs) {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
             boolean hasWaited = losses > 0 && spentNs > ATTEMPTS_OF_PATIENCE * attemptNs;
-            boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasWaited || expectsQueue;
+            boolean mustQueue = losses >= X("cbc",4) || isPressed || hasWaited || expectsQueue;
             boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
             if (!hasTimeAfter(claims ? 0 : backOffNs)) {
@@ -263,7 +283,7 @@ public final class Contention {
         }
 
         private long lifeMs() {
-            return Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
+            return Math.min(X("life",500), Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
         }
 
         /** Those behind go on in a task of their own, since each of thousands may have run out of time, and wake the next. */
@@ -318,7 +338,21 @@ public final class Contention {
         void withdraw() {
             for (int shard : claimedAt) withdrawFrom(shard);
             claimedAt = Set.of();
+            endRounds();
+        }
+
+        private void endRounds() {
+            if (round != null) byToken.remove(token());
             round = null;
+        }
+
+        /** Its locks take the claim's place there. But if it did this every time, readers could slip in before each of its prepares. */
+        void preparingAt(int shard) {
+            if (!hasLostInTurn && claimedAt.size() > 1 && claimedAt.remove(shard)) withdrawFrom(shard);
+        }
+
+        private long token() {
+            return WakeMessage.forClaim(number).token();
         }
 
         private void withdrawFrom(int shard) {
@@ -329,6 +363,7 @@ public final class Contention {
             Caller<Void> next = caller;
             caller = null;
             waiting.remove(this);
+            endRounds();
             if (failure != null) leave();
             if (next == null) return;
             if (failure != null) {
@@ -346,13 +381,23 @@ public final class Contention {
             private int unanswered;
             private int turnsToWait;
 
+            /** The shards that have yet to say that it is first, by their answer or by a wake. */
+            private final Set<Integer> behindAt = new HashSet<>();
+
+            /** Their answers to this round may be from before their wakes. */
+            private final Set<Integer> wokenBy = new HashSet<>();
+
+            private final long sentTimestamp = timestamp;
+
             Round(boolean isFirst) {
                 this.isFirst = isFirst;
             }
 
             void send() {
                 if (number == 0) number = ++lastNumber;
+                Round last = round;
                 round = this;
+                place.hasClaimed = true;
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
                 objects.forEach((object, use) -> {
                     long location = Refs.isName(object) ? object : forwarding.locationOf(object);
@@ -362,6 +407,10 @@ public final class Contention {
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
                 unanswered = byShard.size();
+                behindAt.addAll(claimedAt);
+                // It is still first wherever it was, unless its timestamp has risen.
+                if (last != null && last.sentTimestamp == timestamp) behindAt.retainAll(last.behindAt);
+                byToken.put(token(), Contender.this);
                 keepTurn();
                 byShard.forEach((shard, there) -> {
                     if (round == this)
@@ -369,25 +418,36 @@ public final class Contention {
                 });
             }
 
-            void answered(long proposed, int turns) {
+            void woken(int shard) {
+                wokenBy.add(shard);
+                firstAt(shard);
+            }
+
+            private void firstAt(int shard) {
+                behindAt.remove(shard);
+                if (behindAt.isEmpty()) stopWaiting(null);
+            }
+
+            void answered(int shard, long proposed, int turns) {
                 if (round != this) return;
                 timestamp = Math.max(timestamp, proposed);
                 turnsToWait = Math.max(turnsToWait, turns);
-                if (--unanswered > 0) return;
+                if (turns == 0) firstAt(shard);
+                else if (!wokenBy.contains(shard)) behindAt.add(shard);
+                if (--unanswered > 0 || round != this) return;
                 quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
                 // A queue that is too long would bring each of its members to the front with no time left.
                 // One round is too few to judge that by: it may have met an election.
                 // The turn at the front has begun, and may be all but over.
                 long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * (turnsToWait - 1);
-                if (turnsToWait == 0) stopWaiting(null);
-                else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
+                if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
                 else loop.after(pauseNs(), this::askAgain);
             }
 
             /** Well within the claim's life, and short enough that it notices its turn at once. */
             private long pauseNs() {
                 return Math.min(
-                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1) * quickestRoundNs + MS / 4);
+                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1 + (isFirst?0:X("pause",0))) * quickestRoundNs + MS / 4);
             }
 
             private void askAgain() {
@@ -402,11 +462,13 @@ public final class Contention {
 
         private final class PartOfRound extends ClaimRequest {
             private final Round of;
+            private final int shard;
             private final Map<Long, ClaimedUse> there;
 
             PartOfRound(Round of, int shard, Map<Long, ClaimedUse> there, long lifeMs) {
                 super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
+                this.shard = shard;
                 this.there = there;
             }
 
@@ -415,7 +477,7 @@ public final class Contention {
                 long proposed = in.i64();
                 int turns = in.i32();
                 if (turns >= LONG_QUEUE_TURNS) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
-                of.answered(proposed, turns);
+                of.answered(shard, proposed, turns);
             }
 
             @Override
