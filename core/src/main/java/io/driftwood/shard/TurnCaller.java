@@ -95,7 +95,8 @@ final class TurnCaller {
         Long session = sessions.get(id);
         Claim claim = claims.get(id);
         if (session == null || claim == null || claim.objects().size() > MAX_LOOKS) return;
-        for (long object : claim.objects().keySet()) if (!claims.front(object, leaving).contains(id)) return;
+        for (long object : claim.objects().keySet())
+            if (!claims.front(object, leaving).contains(id)) return;
         waker.wake(session, id.number());
     }
 
@@ -109,7 +110,8 @@ final class TurnCaller {
             long object = Bytes.i64(requests.array(), at + 1);
             for (TransactionId next : claims.front(object, leaving)) {
                 if (!Long.valueOf(session).equals(sessions.get(next))) continue;
-                if (locks.hasWriter(object) || !claims.front(object, Set.of()).contains(next)) return log.admitsWaiter(Priority.BULK);
+                if (locks.hasWriter(object) || !claims.front(object, Set.of()).contains(next))
+                    return log.admitsWaiter(Priority.BULK);
             }
         }
         return false;

@@ -253,13 +253,7 @@ public final class Committer {
             if (unanswered == 0 && changes.reads().isEmpty()) decision.beginsWork();
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
             else if (unanswered == 0) decide();
-            else prepare();
-        }
-
-        private void prepare() {
-            firstRound.forEach(this::submit);
-            if (contender == null || abandoned) return;
-            if (Contention.X("early",0)==1) for (int shard : plan.participants()) contender.preparingAt(shard);
+            else firstRound.forEach(this::submit);
         }
 
         private void decide() {
@@ -392,8 +386,6 @@ public final class Committer {
 
         private abstract class Part extends Request {
             final int shard;
-            private final boolean isInTurn = hasTurn();
-            private int waitsOutOfRank;
             private int headBytes;
 
             Part(int shard, CommitEncoder encoder) {
@@ -435,7 +427,7 @@ public final class Committer {
                 if (mayWait()) return true;
                 // Later than this, its own locks would be taken from it before it could commit (X7).
                 boolean hasTime = 4 * (loop.now() - startNs) < 3L * patienceGivenMs * MS;
-                return !abandoned && hasTime && (new TransactionId(program.getAsInt(), number).rank() > rank || (isInTurn && waitsOutOfRank++ < Contention.X("wait",0)));
+                return !abandoned && hasTime && new TransactionId(program.getAsInt(), number).rank() > rank;
             }
 
             @Override

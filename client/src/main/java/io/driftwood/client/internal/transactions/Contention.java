@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>But optimism is unfair, since the quick always beat the slow. So one that keeps losing claims its objects at their shards, and
  *       waits for its turn there. So, at once, does one whose loop has lately found a long queue there.
  *       By step 1, each loop has only one claimant for a field.
- *   <li>A shard wakes it as the one before it leaves. It leaves each participant's queue with its prepare, and the home's with its decision.
+ *   <li>A shard wakes it as the one before it leaves. If that is lost, it learns of its turn when it renews its claim.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -83,7 +83,7 @@ public final class Contention {
 
     /** Those who wait for their turns, by the token with which a shard would wake each. */
     private final Map<Long, Contender> byToken = new HashMap<>();
-static int X(String n,int d){return Integer.getInteger(n,d);}
+
     private long lastNumber;
     private final OwnQueues queues = new OwnQueues();
     private final HotObjects hot = new HotObjects();
@@ -175,8 +175,6 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
         /** Its loop has lately stood in a long queue for one of its objects, so attempts out of turn would be wasted. */
         private boolean expectsQueue;
 
-        private boolean hasLostInTurn;
-
         private long attemptNs;
         /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
         private long paceNs;
@@ -208,7 +206,6 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
             waitsSinceNs = loop.now();
             attemptNs = tookNs;
             conflict = why;
-            hasLostInTurn |= hasTurn();
             caller = next;
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
@@ -222,10 +219,7 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
             int wait = ++phase;
             // One that has its turn at the shards is ahead of its own program's others, who may be waiting behind it
             // there.
-            OwnQueues.Waiter ahead = queues.ahead(place);
-            boolean followsClaimant = ahead != null && ahead.hasClaimed && byToken.size() < X("k",0);
-            expectsQueue |= followsClaimant;
-            if (hasTurn() || ahead == null || followsClaimant) {
+            if (hasTurn() || queues.ahead(place) == null) {
                 // After a first loss the winner has gone, and its own program's others will queue behind it.
                 beginTurn(obstacle != null && losses < 2 ? 0 : loop.random().nextLong(2 * paceNs));
                 return;
@@ -258,7 +252,7 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
         private void beginTurn(long backOffNs) {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
             boolean hasWaited = losses > 0 && spentNs > ATTEMPTS_OF_PATIENCE * attemptNs;
-            boolean mustQueue = losses >= X("cbc",4) || isPressed || hasWaited || expectsQueue;
+            boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasWaited || expectsQueue;
             boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
             if (!hasTimeAfter(claims ? 0 : backOffNs)) {
@@ -283,7 +277,7 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
         }
 
         private long lifeMs() {
-            return Math.min(X("life",500), Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
+            return Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
         }
 
         /** Those behind go on in a task of their own, since each of thousands may have run out of time, and wake the next. */
@@ -346,11 +340,6 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
             round = null;
         }
 
-        /** Its locks take the claim's place there. But if it did this every time, readers could slip in before each of its prepares. */
-        void preparingAt(int shard) {
-            if (!hasLostInTurn && claimedAt.size() > 1 && claimedAt.remove(shard)) withdrawFrom(shard);
-        }
-
         private long token() {
             return WakeMessage.forClaim(number).token();
         }
@@ -397,7 +386,6 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
                 if (number == 0) number = ++lastNumber;
                 Round last = round;
                 round = this;
-                place.hasClaimed = true;
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
                 objects.forEach((object, use) -> {
                     long location = Refs.isName(object) ? object : forwarding.locationOf(object);
@@ -447,7 +435,7 @@ static int X(String n,int d){return Integer.getInteger(n,d);}
             /** Well within the claim's life, and short enough that it notices its turn at once. */
             private long pauseNs() {
                 return Math.min(
-                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1 + (isFirst?0:X("pause",0))) * quickestRoundNs + MS / 4);
+                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1) * quickestRoundNs + MS / 4);
             }
 
             private void askAgain() {

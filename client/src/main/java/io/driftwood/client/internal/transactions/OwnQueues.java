@@ -43,7 +43,6 @@ final class OwnQueues {
     /** One transaction. It keeps its ticket if it leaves and joins again. */
     static final class Waiter {
         private final Map<Long, Fields> wanted = new LinkedHashMap<>();
-        boolean hasClaimed;
         private long ticket = Long.MAX_VALUE;
 
         /** What those who wait for this one do when it has left. Each waits for just one, so a turn wakes only the next. */
