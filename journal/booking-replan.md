@@ -63,6 +63,17 @@ The first command was then run three times in turn. The later commit also has th
 
 ## What stands between this and 10 ms
 
+This is by reading the code, with the counts above. None of it has been removed.
+
+| for each replan | plain | booking |
+|---|---|---|
+| passes through a log, each with its sync, before the caller is answered | 1 | 2 |
+| the same before the order's next replan can read | 1 | 3, if a leg was kept on another shard |
+| logged requests from the planner | 1 | 3.7 |
+| deliveries that leave at once, and can't wait to [ride in an entry](riding-deliveries.md) | 0 | about 2 |
+
+The vessels alone make nearly every replan take two rounds, since they are seldom both on the order's shard.
+
 - **Two writes in a row.** Only committing in one round would mend that: every shard prepares at once, and the transaction has committed if all have. Whoever settles a transaction in doubt, a founding too, would then have to ask every participant. It was not built.
 - **The hottest orders.** A kept leg on another shard is locked from the prepare until the delivery, and the next replan's read waits for that. At Zipf 0.99 far more than one replan in a hundred does.
 - Every leg that was read is locked, even those that the replan drops. Reading only the fields that it needs would not spare that.

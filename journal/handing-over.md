@@ -1,0 +1,45 @@
+# Handing an object to the next claimant
+
+**Decision.** A leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
+**It shortens [standing-queue](bugs/standing-queue.md), and does not end it.**
+
+**The problem.** A claimant learnt of its turn only by renewing its claim, which is a logged write. Then it read. So an object stood idle for over a write's time in every turn.
+
+## What each part gains
+
+Commits in 3 s on one counter, in the simulator, with up to 5 ms each way and one seed (`HandOverTest`). One program alone makes 160.
+
+| 16 programs | |
+|---|---|
+| with no wake | 111 |
+| woken, but the read is not held | 141 |
+| **both** | **165** |
+
+The first two are the planted bugs `next-claimant-not-woken` and `woken-read-not-held`.
+
+## What else was tried
+
+These are the three slow scenes of `LedgerWaitsTest`, with six seeds each. A cell has the calls that failed, and the mean of each seed's longest call in ms. The promises allow no failure, and 1,500 ms for a paused node and 1,000 for a paused program.
+The commit "Try shorter turns at claimed objects, each behind a property" has the code, but for the fourth row's one line. The first row already holds reads.
+
+| | median with no fault | no fault | a node paused | a program paused |
+|---|---|---|---|---|
+| no wake | 465 | 58; 1,901 | 73; 1,947 | 6; 1,758 |
+| a: the wake | 299 | 9; 1,648 | 4; 1,700 | 2; 1,557 |
+| a and b: withdraw with each prepare, and wait twice for a lock of any rank | 302 | 0; 1,362 | 11; 1,696 | 0; 1,524 |
+| a, b, rarer renewals, and a survey withdraws everywhere with its prepares | 306 | 19; 1,665 | 4; 1,758 | 6; 1,558 |
+| a, b, rarer renewals, and claiming at the first conflict | 260 | 11; 1,464 | 3; 1,599 | 0; 1,480 |
+| **a and c: a claimant remembers where it is first already** | **318** | **1; 1,499** | **1; 1,661** | **0; 1,516** |
+| a, b and c | 335 | 4; 1,603 | 6; 1,623 | 0; 1,497 |
+| the same, with claims that lapse in 250 ms | 324 | 4; 1,467 | 16; 1,640 | 0; 1,464 |
+| a and c, with up to eight claimants for each loop | 327 | 26; 1,690 | 23; 1,747 | 9; 1,672 |
+
+After the wake, the rows differ by no more than seeds do. So c is kept on argument alone: without it, each renewal makes a claimant deaf to a wake until its other shards have answered again.
+
+**Not built:** letting the body begin early, with its read parked at the shard for a whole turn. A frame that is unanswered holds up its session's window of numbers, and the program's report of its roots.
+
+## Wrong guess
+
+That turns would shrink to 0.6 of their length, and the queue would go. The count of trips held for one shard. But most of the bank's turns are on two, and still pass through three logs in a row: the prepare, the decision and its delivery.
+In a trace, a claimant that was woken after such a turn often took 80 to 100 ms to reach its own decision. Only 10 of 587 turns ended in a conflict, so there is little waste left.
+What remains is to take a log out of the turn, which [the booking replan](booking-replan.md#what-stands-between-this-and-10-ms) needs too.
