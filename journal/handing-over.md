@@ -1,9 +1,20 @@
 # Handing an object to the next claimant
 
-**Decision.** A leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
+**Decision.** This was built and then taken out, because [its checks are unfinished](#why-it-is-out). In it, a leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
 **It shortens [standing-queue](bugs/standing-queue.md), and does not end it.**
 
 **The problem.** A claimant learnt of its turn only by renewing its claim, which is a logged write. Then it read. So an object stood idle for over a write's time in every turn.
+
+## Why it is out
+
+To put it back, revert the commit "Take the wake of the next claimant out again". That also restores its test, its planted bugs and its lines in the manual.
+
+- Seeds 1 to 500 passed with it, and so did the simulator's tests of contention, pauses and slow clusters.
+- Of the 34 planted bugs of rules X1 to X13 that seeds should catch, 21 were caught and 12 were not run to an end. `loops-share-numbers` survived 513 seeds, as it [has survived 400 before](loose-ends.md).
+- **Seed 514 failed with "the run spins",** with no bug planted, and with this change on top of `689d39df`. It was not traced, or tried without the change. That check was then a plain count of events, which has [misjudged a run before](loose-ends.md), and has since been replaced.
+- It was never timed on real processes.
+
+It does nothing for the callers of one program, who take turns without claims. On four cores of a crowded machine, 256 of them on one counter got 0.74 of the best number's rate without it and 0.77 with it, in one run each. The aim is 0.8, and the miss is not traced.
 
 ## What each part gains
 
@@ -34,7 +45,7 @@ The commit "Try shorter turns at claimed objects, each behind a property" has th
 | the same, with claims that lapse in 250 ms | 324 | 4; 1,467 | 16; 1,640 | 0; 1,464 |
 | a and c, with up to eight claimants for each loop | 327 | 26; 1,690 | 23; 1,747 | 9; 1,672 |
 
-After the wake, the rows differ by no more than seeds do. So c is kept on argument alone: without it, each renewal makes a claimant deaf to a wake until its other shards have answered again.
+After the wake, the rows differ by no more than seeds do. So c was chosen on argument alone: without it, each renewal makes a claimant deaf to a wake until its other shards have answered again.
 
 **Not built:** letting the body begin early, with its read parked at the shard for a whole turn. A frame that is unanswered holds up its session's window of numbers, and the program's report of its roots.
 

@@ -31,7 +31,7 @@ Two more rules were kept, each tried by itself:
 
 On four real nodes, on four crowded cores, 256 callers did 0.87 and 1.00 of the best number of callers' rate, in two runs.
 
-**Not built then.** A shard could wake the next claimant, as it does a watch. But in this scene many programs already got over nine tenths of one caller's rate. [It was built later](handing-over.md).
+**Not built then.** A shard could wake the next claimant, as it does a watch. But in this scene many programs already got over nine tenths of one caller's rate. [It was tried later](handing-over.md).
 
 ## Wrong guesses
 
