@@ -21,8 +21,6 @@ import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Writer;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap.SimpleImmutableEntry;
@@ -592,11 +590,6 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private byte[] encode(BTree tree, K key) {
-        Writer out = new Writer();
-        out.reserve(keyAt);
-        codec.write(key, out);
-        byte[] bytes = out.toArray();
-        if (spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, Spread.hash(bytes, tree.root.id()));
-        return bytes;
+        return spread.encode(codec, key, tree);
     }
 }

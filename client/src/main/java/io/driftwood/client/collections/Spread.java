@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,5 +98,15 @@ enum Spread {
             turn = lot / RUN_LEAVES;
         }
         return Place.preferShard(shards[turn % shards.length]);
+    }
+
+    /** A key as that tree has it. */
+    <K> byte[] encode(KeyCodec<K> codec, K key, BTree tree) {
+        Writer out = new Writer();
+        out.reserve(keyAt());
+        codec.write(key, out);
+        byte[] bytes = out.toArray();
+        if (this == BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes, tree.root.id()));
+        return bytes;
     }
 }
