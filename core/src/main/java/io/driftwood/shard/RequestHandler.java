@@ -37,6 +37,7 @@ import io.driftwood.wire.message.ReplyHeader;
 import io.driftwood.wire.message.ReplyMessage;
 import io.driftwood.wire.message.RootUpdateAckMessage;
 import io.driftwood.wire.message.RootUpdateMessage;
+import io.driftwood.wire.message.WakeMessage;
 import io.driftwood.wire.message.WatchMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
@@ -81,6 +82,7 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
+    private final TurnCaller turns;
     private final CreditPool readCredit;
     private final CreditPool writeCredit;
     private final Long2ObjectHashMap<ClientConnection> clients = new Long2ObjectHashMap<>();
@@ -153,6 +155,7 @@ final class RequestHandler {
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, readTimes, this::due);
+        this.turns = new TurnCaller(state, log, this::wake);
         this.readCredit = new CreditPool(beganNs);
         this.writeCredit = new CreditPool(beganNs);
         this.referrers = new Referrers(state);
@@ -170,7 +173,9 @@ final class RequestHandler {
                 boolean isEmpty = !peek.hasMore();
                 Interpreter.checkFraming(peek);
                 client.link = from;
-                queueRead(id, client, from, body, servedAs(type, isEmpty));
+                if (turns.isTooSoon(id, requestsOf(body, ReadMessage.HEAD_BYTES)))
+                    readAfterApply(id, from, body, servedAs(type, isEmpty));
+                else queueRead(id, client, from, body, servedAs(type, isEmpty));
             }
             case WRITE -> write(id, client, from, body);
             case ROOT_UPDATE -> updateRoots(id, from, RootUpdateMessage.read(body));
@@ -271,6 +276,16 @@ final class RequestHandler {
     /** The body itself stays where it is, since it may be queued or logged whole. */
     private Reader peekAt(Reader body) {
         return peek.wrap(body.array(), body.position(), body.remaining());
+    }
+
+    private Reader requestsOf(Reader body, int headBytes) {
+        peekAt(body).skip(headBytes);
+        return peek;
+    }
+
+    private void wake(long id, long claim) {
+        ClientConnection client = clients.get(id);
+        if (client != null) client.link.send(WakeMessage.forClaim(claim).frame(out, shard));
     }
 
     /** T3: an expired program is told so, and never learns what has become of its objects. */
@@ -403,6 +418,7 @@ final class RequestHandler {
         long nowNs = loop.nanoTime();
         log.timeFrame(nowNs);
         writeCredit.countInside(1, nowNs);
+        turns.proposed(id, requestsOf(body, WriteMessage.HEAD_BYTES));
         return true;
     }
 

@@ -24,33 +24,35 @@ class LedgerWaitsTest {
     /** It takes about 30 ms, as it did in the torture that broke the promises. */
     private static final long SLOW_NS = 13 * MS;
 
+    /** The load is then so near to what can be done that many seeds keep the promises by luck. */
+    private static final int SLOW_SEEDS = 40;
+
     @Test
     void aPausedNodeHoldsUpNoTransactionForLong() {
-        pauseNodes(QUICK_NS);
+        pauseNodes(QUICK_NS, 1);
     }
 
     @Test
     void aPausedProgramHoldsUpNoTransactionForLong() {
-        pauseAProgram(QUICK_NS);
+        pauseAProgram(QUICK_NS, 1);
     }
 
     @Test
     @KnownBug("standing-queue")
     void norDoesAPausedNodeWhenWritesAreSlow() {
-        pauseNodes(SLOW_NS);
+        for (int seed = 1; seed <= SLOW_SEEDS; seed++) pauseNodes(SLOW_NS, seed);
     }
 
     @Test
     @KnownBug("standing-queue")
     void norDoesAPausedProgramWhenWritesAreSlow() {
-        pauseAProgram(SLOW_NS);
+        for (int seed = 1; seed <= SLOW_SEEDS; seed++) pauseAProgram(SLOW_NS, seed);
     }
 
     @Test
     @KnownBug("standing-queue")
     void noneIsRefusedWhenWritesAreSlow() {
-        // The load is so near to what can be done that a lucky seed has no refusal.
-        for (int seed = 1; seed <= 8; seed++) {
+        for (int seed = 1; seed <= SLOW_SEEDS; seed++) {
             try (var scene = new ContentionScene(Bank.CELLS, SLOW_NS, seed)) {
                 List<Calls> all = load(scene, programs(scene));
                 scene.runFor(30);
@@ -59,8 +61,8 @@ class LedgerWaitsTest {
         }
     }
 
-    private static void pauseNodes(long latencyNs) {
-        try (var scene = new ContentionScene(Bank.CELLS, latencyNs, 1)) {
+    private static void pauseNodes(long latencyNs, int seed) {
+        try (var scene = new ContentionScene(Bank.CELLS, latencyNs, seed)) {
             List<Calls> all = load(scene, programs(scene));
             for (int shard = 1; shard <= 3; shard++) {
                 scene.world.runFor(5 * SECOND);
@@ -75,8 +77,8 @@ class LedgerWaitsTest {
         }
     }
 
-    private static void pauseAProgram(long latencyNs) {
-        try (var scene = new ContentionScene(Bank.CELLS, latencyNs, 1)) {
+    private static void pauseAProgram(long latencyNs, int seed) {
+        try (var scene = new ContentionScene(Bank.CELLS, latencyNs, seed)) {
             List<Program> programs = programs(scene);
             List<Calls> all = load(scene, programs);
             for (int pauses = 0; pauses < 8; pauses++) {

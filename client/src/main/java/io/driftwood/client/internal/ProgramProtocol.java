@@ -500,6 +500,7 @@ public final class ProgramProtocol implements Actor {
                 long token = WakeMessage.read(in).token();
                 channels.woken(token);
                 watches.woken(token);
+                contention.woken(session.shard, token);
             }
             default -> throw new MalformedException("a shard does not send " + type + " to a program");
         }

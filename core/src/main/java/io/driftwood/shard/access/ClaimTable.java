@@ -9,10 +9,13 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * in its own queues, and the program repeats the claim with the highest of them.
  */
 public final class ClaimTable {
+    /** M4: how far {@link #front} looks into a queue. */
+    private static final int MAX_FRONT = 8;
+
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
     public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, ClaimedUse> objects) {}
@@ -113,6 +119,32 @@ public final class ClaimTable {
             most = Math.max(most, turns);
         }
         return most;
+    }
+
+    /** The first few of those who share the turn at an object, once some claims have gone. */
+    public List<TransactionId> front(long object, Set<TransactionId> gone) {
+        Queue queue = queues.get(object);
+        if (queue == null) return List.of();
+        List<TransactionId> front = new ArrayList<>();
+        ClaimedUse ofTurn = null;
+        int looks = 0;
+        for (Claim claim : queue.claims) {
+            if (++looks > MAX_FRONT) break;
+            if (gone.contains(claim.id())) continue;
+            ClaimedUse use = requireNonNull(claim.objects().get(object));
+            if (ofTurn != null && use.clashesWith(ofTurn)) break;
+            ofTurn = ofTurn == null ? use : ofTurn.and(use);
+            front.add(claim.id());
+        }
+        return front;
+    }
+
+    public boolean isEmpty() {
+        return count == 0;
+    }
+
+    public @Nullable Claim get(TransactionId id) {
+        return byId.get(id);
     }
 
     private NavigableSet<Claim> claimsOn(long object) {

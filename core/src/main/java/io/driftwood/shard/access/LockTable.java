@@ -182,7 +182,7 @@ public final class LockTable {
         return new RequestFailure(Outcome.LOCKED, rank, ref);
     }
 
-    boolean hasWriter(long ref) {
+    public boolean hasWriter(long ref) {
         return on(ref).hasWriter();
     }
 

@@ -10,6 +10,11 @@ public record WakeMessage(long token) implements MessageBody {
         return new WakeMessage(in.i64());
     }
 
+    /** X9: the claim of this number is about to be first at the shard. No watch has a negative token. */
+    public static WakeMessage forClaim(long number) {
+        return new WakeMessage(-number);
+    }
+
     @Override
     public MessageType type() {
         return MessageType.WAKE;

@@ -15,6 +15,9 @@ import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.WakeMessage;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>But optimism is unfair, since the quick always beat the slow. So one that keeps losing claims its objects at their shards, and
  *       waits for its turn there. So, at once, does one whose loop has lately found a long queue there.
  *       By step 1, each loop has only one claimant for a field.
+ *   <li>A shard wakes it as the one before it leaves. If that is lost, it learns of its turn when it renews its claim.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -76,6 +80,10 @@ public final class Contention {
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
+
+    /** Those who wait for their turns, by the token with which a shard would wake each. */
+    private final Map<Long, Contender> byToken = new HashMap<>();
+
     private long lastNumber;
     private final OwnQueues queues = new OwnQueues();
     private final HotObjects hot = new HotObjects();
@@ -94,6 +102,12 @@ public final class Contention {
 
     public void end(CallFailure why) {
         for (Contender contender : List.copyOf(waiting)) contender.stopWaiting(why);
+    }
+
+    /** Step 5. */
+    public void woken(int shard, long token) {
+        Contender contender = byToken.get(token);
+        if (contender != null && contender.round != null) contender.round.woken(shard);
     }
 
     /** Step 1. Null if the commit may be sent. */
@@ -318,7 +332,16 @@ public final class Contention {
         void withdraw() {
             for (int shard : claimedAt) withdrawFrom(shard);
             claimedAt = Set.of();
+            endRounds();
+        }
+
+        private void endRounds() {
+            if (round != null) byToken.remove(token());
             round = null;
+        }
+
+        private long token() {
+            return WakeMessage.forClaim(number).token();
         }
 
         private void withdrawFrom(int shard) {
@@ -329,6 +352,7 @@ public final class Contention {
             Caller<Void> next = caller;
             caller = null;
             waiting.remove(this);
+            endRounds();
             if (failure != null) leave();
             if (next == null) return;
             if (failure != null) {
@@ -346,12 +370,21 @@ public final class Contention {
             private int unanswered;
             private int turnsToWait;
 
+            /** The shards that have yet to say that it is first, by their answer or by a wake. */
+            private final Set<Integer> behindAt = new HashSet<>();
+
+            /** Their answers to this round may be from before their wakes. */
+            private final Set<Integer> wokenBy = new HashSet<>();
+
+            private final long sentTimestamp = timestamp;
+
             Round(boolean isFirst) {
                 this.isFirst = isFirst;
             }
 
             void send() {
                 if (number == 0) number = ++lastNumber;
+                Round last = round;
                 round = this;
                 Map<Integer, Map<Long, ClaimedUse>> byShard = new TreeMap<>();
                 objects.forEach((object, use) -> {
@@ -362,6 +395,10 @@ public final class Contention {
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
                 unanswered = byShard.size();
+                behindAt.addAll(claimedAt);
+                // It is still first wherever it was, unless its timestamp has risen.
+                if (last != null && last.sentTimestamp == timestamp) behindAt.retainAll(last.behindAt);
+                byToken.put(token(), Contender.this);
                 keepTurn();
                 byShard.forEach((shard, there) -> {
                     if (round == this)
@@ -369,18 +406,29 @@ public final class Contention {
                 });
             }
 
-            void answered(long proposed, int turns) {
+            void woken(int shard) {
+                wokenBy.add(shard);
+                firstAt(shard);
+            }
+
+            private void firstAt(int shard) {
+                behindAt.remove(shard);
+                if (behindAt.isEmpty()) stopWaiting(null);
+            }
+
+            void answered(int shard, long proposed, int turns) {
                 if (round != this) return;
                 timestamp = Math.max(timestamp, proposed);
                 turnsToWait = Math.max(turnsToWait, turns);
-                if (--unanswered > 0) return;
+                if (turns == 0) firstAt(shard);
+                else if (!wokenBy.contains(shard)) behindAt.add(shard);
+                if (--unanswered > 0 || round != this) return;
                 quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
                 // A queue that is too long would bring each of its members to the front with no time left.
                 // One round is too few to judge that by: it may have met an election.
                 // The turn at the front has begun, and may be all but over.
                 long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * (turnsToWait - 1);
-                if (turnsToWait == 0) stopWaiting(null);
-                else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
+                if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
                 else loop.after(pauseNs(), this::askAgain);
             }
 
@@ -402,11 +450,13 @@ public final class Contention {
 
         private final class PartOfRound extends ClaimRequest {
             private final Round of;
+            private final int shard;
             private final Map<Long, ClaimedUse> there;
 
             PartOfRound(Round of, int shard, Map<Long, ClaimedUse> there, long lifeMs) {
                 super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
+                this.shard = shard;
                 this.there = there;
             }
 
@@ -415,7 +465,7 @@ public final class Contention {
                 long proposed = in.i64();
                 int turns = in.i32();
                 if (turns >= LONG_QUEUE_TURNS) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
-                of.answered(proposed, turns);
+                of.answered(shard, proposed, turns);
             }
 
             @Override
