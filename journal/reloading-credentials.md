@@ -18,6 +18,11 @@ A node read its credentials once. A new token took two restarts of every node, a
 | Closing every connection at every change | Not used. A broken connection starts an election. So only withdrawing something closes any |
 | Verifying each open connection's chain again | Not used. Connections outlive an expired certificate, and this would have cut them all at the first step of replacing it. It asks only whether the authority is still listed |
 
+## An expired certificate
+
+At first the handshake was made at every change. Once `node.pem` had expired it failed every time, so no token could be withdrawn, and the manual's first step towards a new certificate was refused too.
+It is now left out if the certificate and the key are unchanged and their authority is still listed, since it could then find only what is already wrong. To take the digests apart from the other files would have mended the tokens, and not that first step.
+
 ## What can't be told
 
 Any text is a token, so half of one looks whole. A program that is turned away therefore alternates between its new token and the last that a node welcomed. That also covers a token that reaches a program before its digest reaches the nodes.

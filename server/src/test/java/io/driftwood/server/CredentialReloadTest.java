@@ -121,6 +121,41 @@ class CredentialReloadTest {
         assertTrue(outcome.contains("certificate"), outcome);
     }
 
+    @Test
+    void aNodeWhoseCertificateHasExpiredStillTakesEachStepOfAChange() throws Exception {
+        Path expired = inUse.resolveSibling("expired");
+        Certificates.make(expired, Duration.ofDays(-1));
+        Credentials credentials = Credentials.ofNode(expired.resolve("node"));
+        try (var late = EventLoop.forNode(new Address("127.0.0.1", 0), "node:2", credentials)) {
+            late.start(() -> new Peer((_, _) -> {}));
+            for (String file : new String[] {DIGESTS, "node/ca.pem"}) {
+                String both = Files.readString(expired.resolve(file)) + fresh(file);
+                // A complaint ends only when the files are in force, so one is provoked first.
+                Files.writeString(expired.resolve(file), "");
+                await(() -> credentials.trouble().contains("is empty"));
+                Files.writeString(expired.resolve(file), both);
+                await(() -> credentials.trouble().isEmpty());
+            }
+            for (String file : new String[] {"node/node.pem", "node/node.key"})
+                Files.writeString(expired.resolve(file), fresh(file));
+            var renewed = Credentials.ofNode(fresh.resolve("node")).expiries();
+            await(() -> credentials.expiries().equals(renewed));
+        }
+    }
+
+    @Test
+    void anExpiredCertificateNeverReplacesAGoodOne() throws Exception {
+        var before = ofNode.expiries();
+        Path expired = inUse.resolveSibling("expired");
+        Certificates.make(expired, Duration.ofDays(-1));
+        // All the files change at once, so the complaint can be of nothing but the date.
+        Files.move(inUse.resolve("node"), inUse.resolve("former"));
+        await(() -> ofNode.trouble().contains("cannot read"));
+        Files.move(expired.resolve("node"), inUse.resolve("node"));
+        await(() -> ofNode.trouble().contains("not have expired"));
+        assertEquals(before, ofNode.expiries());
+    }
+
     private void assertKept(Credentials whose, String file, String bad, String complaint) throws Exception {
         assertKept(whose, file, bad, complaint, Files.readString(inUse.resolve(file)));
     }

@@ -27,11 +27,12 @@ record CredentialSet(
         @Nullable SslContext dialing,
         @Nullable SslContext accepting,
         String token,
+        List<X509Certificate> ownChain,
         List<X509Certificate> authorities,
         Map<String, Instant> expiries,
         List<String> programDigests,
         List<String> operatorDigests) {
-    static final CredentialSet NONE = new CredentialSet(null, null, "", List.of(), Map.of(), List.of(), List.of());
+    static final CredentialSet NONE = new CredentialSet(null, null, "", List.of(), List.of(), Map.of(), List.of(), List.of());
 
     /** The JDK would keep 20,480, and any stranger can make one. */
     private static final int MAX_CACHED_SESSIONS = 256;
@@ -44,7 +45,7 @@ record CredentialSet(
             SslContext dialing =
                     client(authorityPem).sslProvider(SslProvider.JDK).build();
             return new CredentialSet(
-                    dialing, null, token, Pem.certificates(authorityPem), Map.of(), List.of(), List.of());
+                    dialing, null, token, List.of(), Pem.certificates(authorityPem), Map.of(), List.of(), List.of());
         } catch (SSLException | CertificateException | IllegalArgumentException e) {
             throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
         }
@@ -67,6 +68,7 @@ record CredentialSet(
                             .protocols("TLSv1.3")
                             .build(),
                     "",
+                    Pem.certificates(certificate),
                     Pem.certificates(authority),
                     Pem.expiries(certificate, authority),
                     files.digests(Credentials.PROGRAM_DIGESTS_FILE),

@@ -144,12 +144,23 @@ public final class Credentials {
             if (!files.equals(files.readAgain())) return;
             files.checkChangesSince(earlier);
             CredentialSet next = parser.apply(files);
-            next.checkAdmitsItself();
+            if (!keepsIdentity(earlier, files, next)) next.checkAdmitsItself();
             current = next;
             loaded = files;
             LOG.info("The new credentials in {} are in force", files.directory());
         }
         trouble = "";
+    }
+
+    /**
+     * Whether a node goes on with the same certificate and key, and still trusts their authority. The new set is then no worse than the
+     * one in force. To refuse it because that certificate has expired would only keep a withdrawn token good, and a new authority out.
+     */
+    private boolean keepsIdentity(CredentialTexts earlier, CredentialTexts files, CredentialSet next) {
+        return next.accepting() != null
+                && next.ownChain().equals(current.ownChain())
+                && files.text(KEY_FILE).equals(earlier.text(KEY_FILE))
+                && next.stillTrusts(next.ownChain(), current);
     }
 
     /** Why the files as they are now are not in force, in a sentence; or nothing. */
