@@ -13,9 +13,25 @@ What `1c855ed` stored was refused, though stored data is promised to open in eve
 | a waiting message | keeps its own type, and its cell has no long | the reader takes the type from the message |
 | a list | a header with 1,024 branches. Branches and pages are as today | one transaction rewrites the header |
 | a map | a hash trie of buckets, with another hash | every entry moves to a B+ tree |
-| an object with over 131,071 longs; a key near the limit that has zero bytes | allowed | **refused,** by name, before anything changes |
+| an object with over 131,071 longs | its count had the bit that later came to mean "immutable" | its header is written anew |
+| a key of up to 1,024 bytes, some of them zero | allowed | a zero byte counts once again, though it is stored as two |
 
-The last row is a gap in the promise. The header has no bit left for such a count.
+## One more bit in the header
+
+The last two rows were at first refused, by name. That broke the promise, and it was thought that the header had no bit left. It has none, but it has unused values: references and longs share 2 MiB, so both counts can't be large.
+
+| option | |
+|---|---|
+| Take a bit from the type, or from another count | Each is used in full by some release, so it only moves the hole |
+| Cut the object in two | A program finds its fields by number |
+| A second word of header for such objects | Every offset would depend on it |
+| Store the complements of the references and the longs | The first try. An object of exactly 2 MiB then has the header of its mirror image, and the largest one is such an object |
+| **Store the complements of all three counts** | Built. A full object has no byte fields, and the complement of none is too many. No header of a later release changes |
+
+To read a count now takes a test of one bit, which is set only in objects of over 1 MiB. Counts that don't fit would be read as wide ones that do, so `header` gives a fixed oversized header for them, and every check of size refuses it as before.
+The size in the message of a refused `grow` can then be too high.
+
+The longest stored key has doubled, and so has the bound that a descending scan sends for each leaf, to 4 KiB.
 
 ## Where to rebuild a map
 

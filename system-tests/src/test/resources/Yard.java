@@ -1,6 +1,7 @@
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
+import java.util.stream.LongStream;
 
 /** What {@code YardLoad} stores with the release of disk format 2, and {@code YardCheck} reads back with this build. */
 public final class Yard {
@@ -8,6 +9,11 @@ public final class Yard {
     static final int SPARSE_SIZE = 9000;
 
     static final int SPARSE_STEP = 499;
+
+    /** The two releases after it allowed fewer long fields than either of these. */
+    static final int MANY_LONGS = 1 << 17;
+
+    static final int MOST_LONGS = (1 << 18) - 1;
 
     public sealed interface Cargo {}
 
@@ -30,8 +36,13 @@ public final class Yard {
         return number % 10 == 9;
     }
 
-    /** The empty key, the longest, and one with a zero byte are among them. */
+    /** The empty key, the longest, and some with zero bytes are among them. */
     static String key(long number) {
+        if (number == 4) return "\0".repeat(1024);
         return number == 0 ? "" : number == 1 ? "k".repeat(1024) : number == 2 ? "a\0b" : "cråte " + number;
+    }
+
+    static long[] longs(int count) {
+        return LongStream.range(0, count).toArray();
     }
 }

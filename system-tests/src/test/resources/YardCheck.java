@@ -1,4 +1,5 @@
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Schema;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** {@code check SEEDS FILE} reads back, with this build, all that {@code YardLoad} was confirmed. */
@@ -35,6 +37,7 @@ public final class YardCheck {
         traffic.collect();
         for (var program : programs) checkCrates(program.join(), Traffic.linesOf(lines, "put"));
         checkOthers(programs.getFirst().join(), Traffic.linesOf(lines, "listed").size());
+        checkWideObjects(heap);
         traffic.check(lines);
         System.out.println("All is there.");
         System.exit(0);
@@ -98,6 +101,22 @@ public final class YardCheck {
             for (int i = 0; i < 100; i++) empty.put(scope, "new " + i, new Yard.Tank(i));
             Traffic.expect("a map that was empty", 100L, empty.size(scope));
             Traffic.expect("a new entry", new Yard.Tank(7), empty.get(scope, "new 7"));
+        }
+    }
+
+    private static void checkWideObjects(Driftwood heap) {
+        try (var scope = heap.scope(Traffic.PATIENCE)) {
+            View wide = scope.read(scope.getRoot("wide"));
+            View widest = scope.read(scope.getRoot("widest"));
+            Traffic.expect("a wide object's reference", scope.getRoot("tanks").id(), wide.getId(0));
+            Traffic.expect("its bytes", "[7]", Arrays.toString(wide.getBytes(0)));
+            for (View view : List.of(wide, widest)) {
+                int count = view == wide ? Yard.MANY_LONGS : Yard.MOST_LONGS;
+                long[] longs = IntStream.range(0, view.longCount()).mapToLong(view::getLong).toArray();
+                Traffic.expect("the first long that differs", -1, Arrays.mismatch(Yard.longs(count), longs));
+                scope.setLong(view.ref(), count - 1, -5);
+                Traffic.expect("its last long", -5L, scope.getLong(view.ref(), count - 1));
+            }
         }
     }
 

@@ -13,8 +13,7 @@ import java.io.PrintStream;
 
 /**
  * {@code load SEEDS FILE}, on the release of disk format 2, whose typed objects and collections had other calls. It writes until it is
- * killed, and notes in the file all that is confirmed. With {@code wide} in place of {@code load}, it also stores an object that
- * has more long fields than any may have today.
+ * killed, and notes in the file all that is confirmed.
  */
 public final class YardLoad {
     public static void main(String[] arguments) throws Exception {
@@ -33,7 +32,9 @@ public final class YardLoad {
             scope.migrate(crates.ref(), traffic.shard(crates.ref().homeShard()));
             for (int index = 0; index < Yard.SPARSE_SIZE; index += Yard.SPARSE_STEP)
                 sparse.set(index, tank(schema.in(scope), index));
-            if (arguments[0].equals("wide")) scope.setRoot("wide", scope.allocate(Draft.of(1, 0, 1 << 17, 0)));
+            scope.setRoot("widest", scope.allocate(Draft.of(1).longs(Yard.longs(Yard.MOST_LONGS))));
+            Draft wide = Draft.of(2).refs(tanks.ref()).longs(Yard.longs(Yard.MANY_LONGS));
+            scope.setRoot("wide", scope.allocate(wide.bytes(new byte[] {7})));
         }
         traffic.load(out);
         traffic.repeat(out, "put", (scope, turn) -> {

@@ -29,13 +29,6 @@ final class ReadOnlyNode {
         }
     }
 
-    /** The directory is sound, but the current format has no place for something in it. */
-    static final class Unconvertible extends RuntimeException {
-        Unconvertible(String why) {
-            super(why);
-        }
-    }
-
     /** The converter's own, which keeps nodes off the directory. */
     private static final String GUARD = "record-unfinished-conversion.0";
 

@@ -8,11 +8,10 @@ import java.nio.file.Path;
 
 /**
  * {@code DIRECTORY BLOCK_BYTES [SHARD...]}. With no shards it writes the directory's survey to its output, and otherwise their
- * descriptions. If it exits with 3 or 4, the last line of its errors says why, in words for an operator.
+ * descriptions. If it exits with 3, the last line of its errors says why, in words for an operator.
  */
 public final class ReaderMain {
     private static final int REFUSED = 3;
-    private static final int UNCONVERTIBLE = 4;
 
     public static void main(String[] arguments) throws Exception {
         OutputStream out = new FileOutputStream(FileDescriptor.out);
@@ -25,9 +24,6 @@ public final class ReaderMain {
         } catch (ReadOnlyNode.Refusal | StorageException e) {
             System.err.println(e.getMessage());
             System.exit(REFUSED);
-        } catch (ReadOnlyNode.Unconvertible e) {
-            System.err.println(e.getMessage());
-            System.exit(UNCONVERTIBLE);
         }
     }
 }

@@ -51,7 +51,6 @@ final class ReplayedShard implements AutoCloseable {
     void writeSummary(Writer out) throws ReflectiveOperationException {
         out.bool(heap.allocated() > 0);
         out.i64((long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle"));
-        for (int slot = 0; slot < heap.slotCount(); slot++) if (heap.live().get(slot)) Internals.checkFits(heap, slot);
         Internals.writeOutbox(state, out);
         List<Move> shortening = Internals.moves(state).stream()
                 .filter(move -> move.stage == Move.Stage.SHORTEN)

@@ -11,26 +11,18 @@ import io.driftwood.wire.Image;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The way into the release of format 2. It had no transactions across shards, and its nodes kept no word of other groups. */
 final class Internals {
     // That release coded an enum by its order.
     static final int TAKE = Op.TAKE.ordinal();
     private static final int OK = Outcome.OK.ordinal();
-
-    /** The next bit of the count now says that the object is immutable. */
-    private static final int MAX_LONGS = (1 << 17) - 1;
-
-    private static final int MAP_BUCKET = 0xF005;
-    private static final int MAX_KEY_BYTES = 1024;
 
     /** Of a REPLY frame: its type, its shard and its number. */
     private static final int REPLY_HEAD_BYTES = 11;
@@ -49,25 +41,6 @@ final class Internals {
         return new Shard(
                 ReplayedShard.follower(Group.class, id),
                 new ShardContext(loop, new Routes(null), CollectorSettings.DEFAULT, Witness.NONE));
-    }
-
-    static void checkFits(Heap heap, int slot) {
-        int longs = Image.longs(heap.header(slot));
-        if (longs > MAX_LONGS) throw misfit(heap, slot, longs + " long fields, where the limit is now " + MAX_LONGS);
-        if (Images.type(heap, slot) != MAP_BUCKET) return;
-        byte[] image = Images.of(heap, slot);
-        for (int key = 0; key < Image.blobs(heap.header(slot)); key++) {
-            int bytes = IntStream.range(Image.blobOffset(image, 0, key), Image.blobOffset(image, 0, key + 1))
-                    .map(at -> image[at] == 0 ? 2 : 1)
-                    .sum();
-            if (bytes > MAX_KEY_BYTES)
-                throw misfit(heap, slot, "a map's key that is too long, now that a zero byte counts as two");
-        }
-    }
-
-    private static RuntimeException misfit(Heap heap, int slot, String what) {
-        return new ReadOnlyNode.Unconvertible("the object " + Refs.format(heap.refAt(slot)) + " has " + what
-                + ". On the earlier release, replace that, wait until it has been collected, and convert again");
     }
 
     static void writeOutbox(ShardState state, Writer out) {

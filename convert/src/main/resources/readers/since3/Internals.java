@@ -53,9 +53,6 @@ final class Internals {
         return new Shard(ReplayedShard.follower(Group.class, id), context);
     }
 
-    /** Throws if the current format has no place for the object. */
-    static void checkFits(Heap heap, int slot) {}
-
     /** The deliveries and the commits of its {@code LooseEnds}. */
     static void writeOutbox(ShardState state, Writer out) {
         List<byte[]> objects = new ArrayList<>();

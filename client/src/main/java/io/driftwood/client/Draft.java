@@ -133,7 +133,7 @@ public final class Draft {
     /** Throws unless the heap would take it. Returns its size. */
     int check() {
         checkCounts(refs.length, longs.length, blobs.length);
-        long size = ObjectLayout.dataOffset(header());
+        long size = ObjectLayout.fixedBytes(refs.length, longs.length, blobs.length);
         for (byte[] blob : blobs) size += blob.length;
         if (size > ObjectLayout.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
         return (int) size;

@@ -37,6 +37,7 @@ final class DescriptionLoader {
 
     final int shard;
     final ShardBuilder builder;
+    private final int format;
     private final Map<Long, byte[]> deliveries = new HashMap<>();
     private final Map<Long, Shortcut> shortcuts = new HashMap<>();
     private final Set<Commit> commits;
@@ -45,6 +46,7 @@ final class DescriptionLoader {
     /** Reads the head. */
     DescriptionLoader(ConversionPlan plan, ConversionPlan.Chosen chosen, Reader in) {
         shard = chosen.shard();
+        format = plan.format();
         if (in.u8() != 0 || in.i32() != shard || in.i64() != chosen.lastIndex())
             throw new ConversionException("the copy of shard " + shard + " has changed since it was surveyed");
         builder = new ShardBuilder(shard, in.i32(), in.i32());
@@ -83,7 +85,11 @@ final class DescriptionLoader {
     }
 
     private void object(long ref, byte[] image) {
-        int type = ObjectLayout.type(Bytes.i64(image, 0));
+        long header = Bytes.i64(image, 0);
+        int type = ObjectLayout.type(header);
+        // Format 2 had no immutable objects, and that bit was the highest of its count of longs.
+        if (format == 2 && ObjectLayout.isImmutable(header))
+            Bytes.putI64(image, 0, ObjectLayout.grown(header, 0, (1 << 17) + ObjectLayout.longs(header), 0));
         // X2. A delivery that has been applied already must change nothing, for the object may have been written to
         // since.
         if (type == ObjectLayout.BLANK) image = deliveries.getOrDefault(ref, image);

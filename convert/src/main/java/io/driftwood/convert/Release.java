@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** An earlier release, with a reader that has been compiled against it. Each reading is a process, which only reads. */
 final class Release implements AutoCloseable {
     private static final int REFUSED = 3;
-    private static final int UNCONVERTIBLE = 4;
 
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -118,7 +117,6 @@ final class Release implements AutoCloseable {
             int code = ReleaseJars.exitCode(process);
             List<String> said = Files.readAllLines(errors);
             if (code == REFUSED) throw new Unreadable(said.getLast());
-            if (code == UNCONVERTIBLE) throw new ConversionException(said.getLast());
             if (code != 0)
                 throw new ConversionException("the earlier release ended with code " + code + " while it read "
                         + directory + ", which is as it was:\n" + String.join("\n", said));

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A blob is a variable-length byte field. Each kind of field is numbered from 0. Offsets are from the header.
+ *
+ * <p>An object has room for more longs than 17 bits can count. The header of such a wide object holds the complements of all three
+ * counts. It can't be taken for any other, since an object with as many fields as those complements would be too large.
  */
 public final class ObjectLayout {
     public static final int HEADER_BYTES = 8;
     public static final int MAX_BYTES = 2 << 20;
     public static final int MAX_REFS = (1 << 18) - 1;
-    public static final int MAX_LONGS = (1 << 17) - 1;
+    public static final int MAX_LONGS = (1 << 18) - 1;
     public static final int MAX_BLOBS = (1 << 12) - 1;
 
     /** Programs choose types from 0 to this. The rest are the runtime's, and only it writes their fields. */
@@ -52,10 +55,28 @@ public final class ObjectLayout {
     /** I1: a bit of the header. */
     public static final long IMMUTABLE = 1L << 35;
 
+    private static final int MAX_NARROW_LONGS = (1 << 17) - 1;
+
+    /** The top bit of the count of references. Every wide header has it and hardly any other, so one test settles nearly all. */
+    private static final int MAY_BE_WIDE = 1 << 17;
+
     private ObjectLayout() {}
 
+    /** If so many fields can't fit in an object, the counts may be other ones, but they don't fit either. */
     public static long header(int type, int refs, int longs, int blobs) {
+        if ((refs | longs) <= MAX_NARROW_LONGS) return pack(type, refs, longs, blobs);
+        if (fixedBytes(refs, longs, blobs) > MAX_BYTES) return pack(type, MAX_NARROW_LONGS, MAX_NARROW_LONGS, MAX_BLOBS);
+        if (longs <= MAX_NARROW_LONGS) return pack(type, refs, longs, blobs);
+        return pack(type, MAX_REFS - refs, MAX_LONGS - longs, MAX_BLOBS - blobs);
+    }
+
+    private static long pack(int type, int refs, int longs, int blobs) {
         return (long) type << 48 | (long) blobs << 36 | (long) longs << 18 | refs;
+    }
+
+    /** The size of an object whose byte fields are all empty. */
+    public static int fixedBytes(int refs, int longs, int blobs) {
+        return HEADER_BYTES + 8 * (refs + longs) + 4 * blobs;
     }
 
     public static int type(long header) {
@@ -80,14 +101,31 @@ public final class ObjectLayout {
     }
 
     public static int refs(long header) {
-        return (int) header & MAX_REFS;
+        return isWide(header) ? MAX_REFS - refBits(header) : refBits(header);
     }
 
     public static int longs(long header) {
-        return (int) (header >>> 18) & MAX_LONGS;
+        return isWide(header) ? MAX_LONGS - longBits(header) : longBits(header);
     }
 
     public static int blobs(long header) {
+        return isWide(header) ? MAX_BLOBS - blobBits(header) : blobBits(header);
+    }
+
+    private static boolean isWide(long header) {
+        return (header & MAY_BE_WIDE) != 0
+                && fixedBytes(refBits(header), longBits(header), blobBits(header)) > MAX_BYTES;
+    }
+
+    private static int refBits(long header) {
+        return (int) header & MAX_REFS;
+    }
+
+    private static int longBits(long header) {
+        return (int) (header >>> 18) & MAX_NARROW_LONGS;
+    }
+
+    private static int blobBits(long header) {
         return (int) (header >>> 36) & MAX_BLOBS;
     }
 

@@ -38,6 +38,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -177,7 +178,15 @@ record KeyCodec<K>(
     void write(K key, Writer out) {
         int start = out.length();
         writeAny(key, out);
-        checkLength(out.length() - start);
+        int written = out.length() - start;
+        if (written > MAX_BYTES) checkLength(written - escapesIn(key));
+    }
+
+    /** A zero byte is written as two. In a key that is a plain string or array it still counts as one. */
+    private static int escapesIn(Object key) {
+        if (key instanceof String text) return (int) text.chars().filter(each -> each == 0).count();
+        if (!(key instanceof byte[] bytes)) return 0;
+        return (int) IntStream.range(0, bytes.length).filter(at -> bytes[at] == 0).count();
     }
 
     private void writeAny(Object key, Writer out) {

@@ -13,8 +13,8 @@ final class Keys {
     static final byte[] FIRST = {0};
     static final byte[] END = {1};
 
-    /** Longer than an index's key, which is the longest: two of a map's keys, and a few bytes. */
-    private static final int MAX_BYTES = 2 * KeyCodec.MAX_BYTES + 32;
+    /** Longer than an index's key, which is the longest: two of a map's keys with every byte escaped, and a few bytes. */
+    private static final int MAX_BYTES = 4 * KeyCodec.MAX_BYTES + 32;
 
     private Keys() {}
 

@@ -34,10 +34,10 @@ class ConvertTest extends ClusterCase {
     /** @param puts how many of those to wait for */
     private record Workload(String loader, String mode, String checker, List<String> kinds, int puts) {
         /** The release of format 2 had no transactions. So many keys split the top bucket of its hash trie. */
-        static Workload yard(String mode) {
+        static Workload yard() {
             List<String> kinds =
                     KINDS.stream().filter(kind -> !kind.equals("transfer")).toList();
-            return new Workload("YardLoad.java", mode, "YardCheck.java", kinds, 400);
+            return new Workload("YardLoad.java", "load", "YardCheck.java", kinds, 400);
         }
     }
 
@@ -111,7 +111,7 @@ class ConvertTest extends ClusterCase {
 
     @Test
     void oneOfTheFirstReleaseThatWasStoppedCleanlyKeepsItsCollections() throws Exception {
-        workload = Workload.yard("load");
+        workload = Workload.yard();
         loadUntil(2, () -> LocalCluster.stopAll(home()));
         Map<String, Integer> before = nodesFiles(data(1));
         assertTrue(before.keySet().stream().anyMatch(file -> file.startsWith("checkpoint-")), before::toString);
@@ -123,7 +123,7 @@ class ConvertTest extends ClusterCase {
 
     @Test
     void oneOfTheFirstReleaseThatWasKilledIsConvertedMachineByMachine() throws Exception {
-        workload = Workload.yard("load");
+        workload = Workload.yard();
         loadUntil(2, this::killNodes);
         Files.createDirectory(directory().resolve("surveys"));
         for (int node = 1; node <= NODES; node++)
@@ -138,15 +138,6 @@ class ConvertTest extends ClusterCase {
         for (int node = 1; node <= NODES; node++)
             driftwood().succeeds("convert apply --data " + data(node) + " --plan plan", "Converted");
         startAndCheck(home());
-    }
-
-    @Test
-    void anObjectForWhichThereIsNoPlaceIsNamedAndNothingChanges() throws Exception {
-        workload = new Workload("YardLoad.java", "wide", "", List.of("put"), 1);
-        loadUntil(2, () -> LocalCluster.stopAll(home()));
-        Map<String, Integer> before = nodesFiles(data(1));
-        driftwood().fails("convert --dir cluster", "has 131072 long fields", "On the earlier release");
-        assertEquals(before, nodesFiles(data(1)));
     }
 
     private Commands driftwood() {
