@@ -94,3 +94,7 @@ directory's members that way. The numbers of cycles say more: at any one moment,
 It says nothing of a shard that has had no cycle, or a forced recovery, nor of two stops with no cycle between them.
 
 It was tried once on six real nodes of `1c855ed`, which form two trios, and a directory of five. With the first trio from an earlier stop, the directory's log refused it. With the second, that rule passed, and only the cycles told.
+
+A third rule needs no cycle. Each survey says how many slots its shard has ever used, and the highest slot of each other shard that it points to. A reference past a shard's end was made after that shard's copy.
+That tells a mixture if the older shard has grown since, and one of the newer shards points to the growth. It misses one in which only fields changed, or freed slots were used again.
+To compare every reference's generation would tell more, but all the references would then pass between machines. Times of modification were not used, since a copy need not keep them.

@@ -12,7 +12,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## Other leads
 
 - **Waits beside a paused node on a slow network** break the outside check's B7 and G7, as they do at `8f28e373` ([the runs](../results/outside.md#with-leases)). One run of torture broke promise 7 too, with a replan that waited 2,019 ms on a crowded disk. Neither was traced.
-- **A backup of format 2 or 3 that mixes two stops** can still pass, if no cycle completed between them, or if the older shards have had a forced recovery or no cycle at all ([why](converting.md#directories-from-two-stops)).
+- **A backup of format 2 or 3 that mixes two stops** can still pass, if the older shards have had a forced recovery, or if the cycles tell nothing and no newer shard points to a slot that they had yet to use ([why](converting.md#directories-from-two-stops)).
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
   The outside check has no step for it, and stops there. Since [the log is written once](writing-once.md), a power cut can do that only to a batch that is copied: one within a single block, or on a disk whose syncs take over 5 ms.
 - **`StuckDisksTest` passes though a leader ignores `NO_ROOM`,** and its two tests of that did at `b22995f8` too. So they don't reach `Progress.lacksRoom`, which needs a test of its own.

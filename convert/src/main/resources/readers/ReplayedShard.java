@@ -8,6 +8,7 @@ import io.driftwood.wire.Writer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** A shard of the release, as a follower that is given one copy's checkpoint and entries. */
@@ -47,16 +48,28 @@ final class ReplayedShard implements AutoCloseable {
         shard.apply(entry);
     }
 
-    /** Whether it was ever used, its latest cycle, and its {@code LooseEnds}. */
+    /** Whether it was ever used, its latest cycle, its {@code Extent} and its {@code LooseEnds}. */
     void writeSummary(Writer out) throws ReflectiveOperationException {
         out.bool(heap.allocated() > 0);
         out.i64((long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle"));
+        writeExtent(out);
         Internals.writeOutbox(state, out);
         List<Move> shortening = Internals.moves(state).stream()
                 .filter(move -> move.stage == Move.Stage.SHORTEN)
                 .toList();
         out.list(shortening, (move, to) -> to.i64(move.home).i64(move.object).i64(move.copy));
         takes.write(state, out);
+    }
+
+    private void writeExtent(Writer out) {
+        Map<Integer, Integer> furthest = new TreeMap<>();
+        for (int slot = 0; slot < heap.slotCount(); slot++) {
+            if (!heap.live().get(slot)) continue;
+            for (long edge : shard.edges(heap.refAt(slot)))
+                if (edge != Refs.NULL) furthest.merge(Refs.shard(edge), Refs.slot(edge), Math::max);
+        }
+        out.i32(heap.slotCount()).i32(furthest.size());
+        furthest.forEach((target, slot) -> out.i32(target).i32(slot));
     }
 
     void describe(long lastIndex, Description out) {

@@ -67,10 +67,9 @@ final class ConversionPlanner {
                     "a forced recovery has left something for an operator to decide. " + CopyChoice.ASK_THE_RELEASE);
         listNodes(without);
         for (int shard : shardsInUse()) choices.put(shard, choose(shard));
-        OneStop.check(
-                CopyChoice.copiesOf(Refs.DIRECTORY, byNode),
-                committedIn(Refs.DIRECTORY),
-                choices.values().stream().map(CopyChoice::copy).toList());
+        var chosen = choices.values().stream().map(CopyChoice::copy).toList();
+        OneStop.check(CopyChoice.copiesOf(Refs.DIRECTORY, byNode), committedIn(Refs.DIRECTORY), chosen);
+        if (!former.hadLoss()) OneStop.checkReferences(chosen);
     }
 
     private void checkOneCluster() {

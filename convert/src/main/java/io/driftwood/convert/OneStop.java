@@ -46,6 +46,18 @@ final class OneStop {
         }
     }
 
+    /** An allocation is committed before anyone learns its reference, so only a forced recovery leaves one that points past a shard's end. */
+    static void checkReferences(Collection<Copy> shards) {
+        for (Copy target : shards) {
+            if (target.end().epoch() > 0) continue;
+            int slots = ((OfShard) target.content()).extent().slots();
+            for (Copy source : shards) {
+                if (((OfShard) source.content()).extent().furthest().getOrDefault(target.group(), -1) >= slots)
+                    throw mixed("shard " + source.group() + " points to an object that shard " + target.group() + " has never made");
+            }
+        }
+    }
+
     private static ConversionException mixed(String what) {
         return new ConversionException(what + ". Some data directory is from an earlier time than the rest, so to"
                 + " convert these could lose data. Use the directories of one stop");

@@ -9,6 +9,7 @@ import io.driftwood.wire.Refs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
                     in.list(Position::read),
                     group == Refs.DIRECTORY
                             ? new OfDirectory(FormerMap.read(in), in.list(Reader::i32), in.i64(), in.i64())
-                            : new OfShard(in.bool(), in.i64(), LooseEnds.read(in)));
+                            : new OfShard(in.bool(), in.i64(), Extent.read(in), LooseEnds.read(in)));
         }
     }
 
@@ -77,7 +78,20 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
      * @param wasUsed whether it has ever had an object
      * @param cycle the latest that it has taken part in, or 0
      */
-    record OfShard(boolean wasUsed, long cycle, LooseEnds looseEnds) implements Content {}
+    record OfShard(boolean wasUsed, long cycle, Extent extent, LooseEnds looseEnds) implements Content {}
+
+    /**
+     * @param slots how many a shard has ever used
+     * @param furthest by shard, the highest slot there that any of its objects points to
+     */
+    record Extent(int slots, Map<Integer, Integer> furthest) {
+        static Extent read(Reader in) {
+            int slots = in.i32();
+            Map<Integer, Integer> furthest = new TreeMap<>();
+            for (int left = in.i32(); left > 0; left--) furthest.put(in.i32(), in.i32());
+            return new Extent(slots, furthest);
+        }
+    }
 
     /**
      * @param epochs how often each shard has been forced on

@@ -44,7 +44,7 @@ class OneStopTest {
     }
 
     private void check(int epoch, long cycle) {
-        Copy shard = copy(1, at(epoch, 7), new OfShard(true, cycle, LooseEnds.of(List.of())));
+        Copy shard = copy(1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
         OneStop.check(directory, List.of(at(0, 50)), List.of(shard));
     }
 
@@ -68,6 +68,22 @@ class OneStopTest {
         assertDoesNotThrow(() -> check(1, LAST_FULL_CYCLE - 1));
         directory.remove(2);
         assertDoesNotThrow(() -> check(0, LAST_BEGUN_CYCLE + 1));
+    }
+
+    /** Shard 1 points to this slot of shard 2, which has used ten. */
+    private static void checkReference(int slot, int targetsEpoch) {
+        LooseEnds none = LooseEnds.of(List.of());
+        OneStop.checkReferences(List.of(
+                copy(1, at(0, 7), new OfShard(true, 0, new Survey.Extent(1, Map.of(2, slot)), none)),
+                copy(2, at(targetsEpoch, 7), new OfShard(true, 0, new Survey.Extent(10, Map.of()), none))));
+    }
+
+    @Test
+    void noShardMayPointPastTheEndOfAnotherUnlessThatWasForced() {
+        assertDoesNotThrow(() -> checkReference(9, 0));
+        assertDoesNotThrow(() -> checkReference(10, 1));
+        String said = String.valueOf(assertThrows(ConversionException.class, () -> checkReference(10, 0)).getMessage());
+        assertTrue(said.contains("shard 2 has never made"), said);
     }
 
     @Test
