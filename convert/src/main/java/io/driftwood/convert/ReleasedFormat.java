@@ -19,6 +19,7 @@ record ReleasedFormat(int version, String commit, boolean checksBackups, String 
             "FormatReader",
             "StoredLog",
             "Images",
+            "ReplayedDirectory",
             "ReplayedShard",
             "UnansweredTakes");
 
@@ -30,7 +31,7 @@ record ReleasedFormat(int version, String commit, boolean checksBackups, String 
                     "io.driftwood.storage.Format",
                     List.of(
                             "format2/Internals",
-                            "format2/ReplayedDirectory",
+                            "format2/DirectoryParts",
                             "format2/StoredLedger",
                             "format3/Particulars")),
             since3(3, "f0ce0b3e", false),
@@ -45,7 +46,7 @@ record ReleasedFormat(int version, String commit, boolean checksBackups, String 
                 "io.driftwood.storage.FileFormat",
                 List.of(
                         "since3/Internals",
-                        "since3/ReplayedDirectory",
+                        "since3/DirectoryParts",
                         "since3/StoredRaftLog",
                         own + "/Particulars",
                         own + "/LogParticulars"));

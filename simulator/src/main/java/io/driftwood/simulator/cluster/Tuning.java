@@ -46,35 +46,13 @@ public record Tuning(
 
     /** With cycles that wait this long for the silent, as those of a very large cluster do. */
     public Tuning withPatience(long absentNs) {
-        var patient = new CollectorSettings(
-                collector.sliceWork(),
-                collector.resendNs(),
-                absentNs,
-                collector.idleCycleNs(),
-                collector.garbagePercent(),
-                collector.minGarbage(),
-                collector.maxRemoteSatb(),
-                collector.filterSize(),
-                collector.directShards(),
-                collector.deepHops(),
-                collector.progressNs());
+        var patient = collectorWith(collector.sliceWork(), absentNs, collector.idleCycleNs());
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, patient, replication, storage, budgetBytes);
     }
 
     /** With one object marked in a turn, and turns of up to so long, so that a small shard takes as long as a real one. */
     public Tuning withSlowMarks(long longTurnNs) {
-        var slow = new CollectorSettings(
-                1,
-                collector.resendNs(),
-                collector.absentNs(),
-                collector.idleCycleNs(),
-                collector.garbagePercent(),
-                collector.minGarbage(),
-                collector.maxRemoteSatb(),
-                collector.filterSize(),
-                collector.directShards(),
-                collector.deepHops(),
-                collector.progressNs());
+        var slow = collectorWith(1, collector.absentNs(), collector.idleCycleNs());
         return new Tuning(memoryLimitBytes, longTurnNs, diskNs, directory, slow, replication, storage, budgetBytes);
     }
 
@@ -111,18 +89,7 @@ public record Tuning(
 
     /** Slices so small, and cycles so close together, that local traces, marks, sweeps and checkpoints all overlap. */
     public Tuning withCrawlingTraces(SeededRandom random) {
-        var crawling = new CollectorSettings(
-                random.oneOf(1, 2),
-                collector.resendNs(),
-                collector.absentNs(),
-                random.oneOf(50, 100) * MS,
-                collector.garbagePercent(),
-                collector.minGarbage(),
-                collector.maxRemoteSatb(),
-                collector.filterSize(),
-                collector.directShards(),
-                collector.deepHops(),
-                collector.progressNs());
+        var crawling = collectorWith(random.oneOf(1, 2), collector.absentNs(), random.oneOf(50, 100) * MS);
         return new Tuning(
                 memoryLimitBytes,
                 random.oneOf(100, 300) * US,
@@ -132,6 +99,21 @@ public record Tuning(
                 replication,
                 storage,
                 budgetBytes);
+    }
+
+    private CollectorSettings collectorWith(int sliceWork, long absentNs, long idleCycleNs) {
+        return new CollectorSettings(
+                sliceWork,
+                collector.resendNs(),
+                absentNs,
+                idleCycleNs,
+                collector.garbagePercent(),
+                collector.minGarbage(),
+                collector.maxRemoteSatb(),
+                collector.filterSize(),
+                collector.directShards(),
+                collector.deepHops(),
+                collector.progressNs());
     }
 
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */

@@ -87,10 +87,6 @@ final class SimulatedFile {
         sync();
     }
 
-    boolean couldBeTorn() {
-        return !unsynced.isEmpty() || !abandoned.isEmpty();
-    }
-
     void flipBit(int offset, int bit) {
         bytes[offset] ^= (byte) (1 << bit);
     }

@@ -99,10 +99,6 @@ public final class DeepGraph {
         program.process().run(this::walk);
     }
 
-    public void stopRelinking() {
-        isRelinking = false;
-    }
-
     public int relinks() {
         return relinks;
     }

@@ -86,16 +86,19 @@ public sealed interface Access {
         if (ref != Refs.NULL) request.noteRefAt(request.ops.length() - Long.BYTES, Use.VALUE);
     }
 
+    /** What must still hold at the commit. It changes nothing. */
+    sealed interface Expectation extends Access {
+        @Override
+        default boolean writes() {
+            return false;
+        }
+    }
+
     /** The object was read, and had the image that lies in these bytes. */
-    record ExpectImage(long object, byte[] bytes, int at, int size) implements Access {
+    record ExpectImage(long object, byte[] bytes, int at, int size) implements Expectation {
         @Override
         public int minBytes() {
             return size;
-        }
-
-        @Override
-        public boolean writes() {
-            return false;
         }
 
         @Override
@@ -105,7 +108,7 @@ public sealed interface Access {
     }
 
     /** Only this field of the object was read. */
-    record ExpectRef(long object, int field, long value) implements Access {
+    record ExpectRef(long object, int field, long value) implements Expectation {
         @Override
         public long fields() {
             return refBit(field);
@@ -117,17 +120,12 @@ public sealed interface Access {
         }
 
         @Override
-        public boolean writes() {
-            return false;
-        }
-
-        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectRef(aimed(request), object, field, value);
         }
     }
 
-    record ExpectLong(long object, int field, long value) implements Access {
+    record ExpectLong(long object, int field, long value) implements Expectation {
         @Override
         public long fields() {
             return longBit(field);
@@ -139,17 +137,12 @@ public sealed interface Access {
         }
 
         @Override
-        public boolean writes() {
-            return false;
-        }
-
-        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectLong(aimed(request), object, field, value);
         }
     }
 
-    record ExpectBytes(long object, int field, byte[] value) implements Access {
+    record ExpectBytes(long object, int field, byte[] value) implements Expectation {
         @Override
         public long fields() {
             return bytesBit(field);
@@ -158,11 +151,6 @@ public sealed interface Access {
         @Override
         public ClaimedUse use() {
             return ClaimedUse.READ_NO_LONG;
-        }
-
-        @Override
-        public boolean writes() {
-            return false;
         }
 
         @Override
@@ -177,7 +165,7 @@ public sealed interface Access {
     }
 
     /** X10: all that a refused add has shown of its field. */
-    record ExpectWithin(long object, int field, long least, long most) implements Access {
+    record ExpectWithin(long object, int field, long least, long most) implements Expectation {
         @Override
         public long fields() {
             return 0;
@@ -189,18 +177,13 @@ public sealed interface Access {
         }
 
         @Override
-        public boolean writes() {
-            return false;
-        }
-
-        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectWithin(aimed(request), object, field, least, most);
         }
     }
 
     /** Only this entry of a table, and its tag, were read. */
-    record ExpectEntry(long object, long tag, byte[] key, long value) implements Access {
+    record ExpectEntry(long object, long tag, byte[] key, long value) implements Expectation {
         @Override
         public ClaimedUse use() {
             return ClaimedUse.readOfKey(TableLayout.hash(key, 0, key.length));
@@ -212,18 +195,13 @@ public sealed interface Access {
         }
 
         @Override
-        public boolean writes() {
-            return false;
-        }
-
-        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectLong(aimed(request), object, TableLayout.TAG, tag);
             CommitWriter.expectEntry(aimed(request), object, key, value);
         }
     }
 
-    record ExpectType(long object, int type) implements Access {
+    record ExpectType(long object, int type) implements Expectation {
         @Override
         public long fields() {
             return 0;
@@ -232,11 +210,6 @@ public sealed interface Access {
         @Override
         public ClaimedUse use() {
             return ClaimedUse.READ_NO_LONG;
-        }
-
-        @Override
-        public boolean writes() {
-            return false;
         }
 
         @Override
@@ -397,14 +370,9 @@ public sealed interface Access {
     }
 
     /** X8: the lease has not ended, so no rival has had the message. It needs no lock, since one that has ended never holds again. */
-    record ExpectLease(long object, long cell, int attempt) implements Access {
+    record ExpectLease(long object, long cell, int attempt) implements Expectation {
         public ExpectLease(Acknowledge lease) {
             this(lease.object(), lease.cell(), lease.attempt());
-        }
-
-        @Override
-        public boolean writes() {
-            return false;
         }
 
         @Override
@@ -413,7 +381,7 @@ public sealed interface Access {
         }
     }
 
-    record ExpectRoot(byte[] name, long value) implements Access {
+    record ExpectRoot(byte[] name, long value) implements Expectation {
         @Override
         public long claimed() {
             return Refs.claimOnRoot(name);
@@ -425,23 +393,13 @@ public sealed interface Access {
         }
 
         @Override
-        public boolean writes() {
-            return false;
-        }
-
-        @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectRoot(request.ops, name, value);
         }
     }
 
     /** D4. The object only says which shard is to be asked. */
-    record ExpectDelegated(long object, long root, long since) implements Access {
-        @Override
-        public boolean writes() {
-            return false;
-        }
-
+    record ExpectDelegated(long object, long root, long since) implements Expectation {
         @Override
         public void addTo(Request request, long[] blanks) {
             CommitWriter.expectDelegated(request.ops, root, since);

@@ -4,20 +4,13 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
 
 /** The release's directory. It is in this package because that state is private to it. */
-public final class ReplayedDirectory {
-    private final Ledger state = new Ledger();
-
-    /** Reads what a node has saved of its cluster. */
-    public static ClusterMap savedMap(Reader in) {
-        return Charter.read(in).map();
-    }
-
+public final class ReplayedDirectory extends DirectoryParts {
     public void restore(Reader chunk) {
         state.restore(chunk);
     }
 
     public void apply(Reader entry) {
-        while (entry.hasMore()) state.apply(Change.read(entry));
+        while (entry.hasMore()) applyNext(entry);
     }
 
     public ClusterMap map() {
