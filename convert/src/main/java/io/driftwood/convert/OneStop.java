@@ -53,7 +53,8 @@ final class OneStop {
             int slots = ((OfShard) target.content()).extent().slots();
             for (Copy source : shards) {
                 if (((OfShard) source.content()).extent().furthest().getOrDefault(target.group(), -1) >= slots)
-                    throw mixed("shard " + source.group() + " points to an object that shard " + target.group() + " has never made");
+                    throw mixed("shard " + source.group() + " points to an object that shard " + target.group()
+                            + " has never made");
             }
         }
     }

@@ -32,7 +32,11 @@ class CopyChoiceTest {
 
     private void give(int node, boolean isWhole, Position... recent) {
         var copy = new Copy(
-                SHARD, isWhole, doubted.contains(node), List.of(recent), new OfShard(true, 0, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
+                SHARD,
+                isWhole,
+                doubted.contains(node),
+                List.of(recent),
+                new OfShard(true, 0, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
         var map = new FormerMap(ClusterMap.EMPTY, Map.of(), false, false);
         surveys.put(node, new Survey(node, "n" + node, "test", map, List.of(), List.of(copy)));
         committed.add(recent[0]);

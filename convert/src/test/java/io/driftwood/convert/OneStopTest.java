@@ -44,7 +44,8 @@ class OneStopTest {
     }
 
     private void check(int epoch, long cycle) {
-        Copy shard = copy(1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
+        Copy shard = copy(
+                1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
         OneStop.check(directory, List.of(at(0, 50)), List.of(shard));
     }
 
@@ -82,7 +83,8 @@ class OneStopTest {
     void noShardMayPointPastTheEndOfAnotherUnlessThatWasForced() {
         assertDoesNotThrow(() -> checkReference(9, 0));
         assertDoesNotThrow(() -> checkReference(10, 1));
-        String said = String.valueOf(assertThrows(ConversionException.class, () -> checkReference(10, 0)).getMessage());
+        String said = String.valueOf(assertThrows(ConversionException.class, () -> checkReference(10, 0))
+                .getMessage());
         assertTrue(said.contains("shard 2 has never made"), said);
     }
 

@@ -14,6 +14,7 @@ import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class LargestValuesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    @Immutable
     record Label(String text) {}
 
     @Test
@@ -56,15 +58,21 @@ class LargestValuesTest {
         Schema schema = Schema.declare(heap, Label.class);
         Index<Label, String> byText = Index.of("text", String.class, Label::text);
         String zeros = "\0".repeat(HeapMap.MAX_KEY_BYTES);
-        List<String> keys = IntStream.range(0, 127).mapToObj(last -> zeros.substring(1) + (char) last).toList();
+        List<String> keys = IntStream.range(0, 127)
+                .mapToObj(last -> zeros.substring(1) + (char) last)
+                .toList();
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
                 var map = HeapSortedMap.create(schema, String.class, Label.class, byText)) {
             for (String key : keys) map.put(scope, key, new Label(zeros));
             assertThrows(BadArgumentException.class, () -> map.get(scope, zeros + "\0"));
 
             Range<String> backwards = Range.<String>all().descending();
-            assertEquals(keys.reversed(), map.stream(scope, backwards).map(HeapEntry::key).toList());
-            assertEquals(keys.reversed(), map.find(scope, byText, backwards).map(HeapEntry::key).toList());
+            assertEquals(
+                    keys.reversed(),
+                    map.stream(scope, backwards).map(HeapEntry::key).toList());
+            assertEquals(
+                    keys.reversed(),
+                    map.find(scope, byText, backwards).map(HeapEntry::key).toList());
         }
     }
 }

@@ -32,7 +32,8 @@ record CredentialSet(
         Map<String, Instant> expiries,
         List<String> programDigests,
         List<String> operatorDigests) {
-    static final CredentialSet NONE = new CredentialSet(null, null, "", List.of(), List.of(), Map.of(), List.of(), List.of());
+    static final CredentialSet NONE =
+            new CredentialSet(null, null, "", List.of(), List.of(), Map.of(), List.of(), List.of());
 
     /** The JDK would keep 20,480, and any stranger can make one. */
     private static final int MAX_CACHED_SESSIONS = 256;

@@ -65,7 +65,8 @@ public final class ObjectLayout {
     /** If so many fields can't fit in an object, the counts may be other ones, but they don't fit either. */
     public static long header(int type, int refs, int longs, int blobs) {
         if ((refs | longs) <= MAX_NARROW_LONGS) return pack(type, refs, longs, blobs);
-        if (fixedBytes(refs, longs, blobs) > MAX_BYTES) return pack(type, MAX_NARROW_LONGS, MAX_NARROW_LONGS, MAX_BLOBS);
+        if (fixedBytes(refs, longs, blobs) > MAX_BYTES)
+            return pack(type, MAX_NARROW_LONGS, MAX_NARROW_LONGS, MAX_BLOBS);
         if (longs <= MAX_NARROW_LONGS) return pack(type, refs, longs, blobs);
         return pack(type, MAX_REFS - refs, MAX_LONGS - longs, MAX_BLOBS - blobs);
     }

@@ -51,7 +51,9 @@ class ObjectLayoutTest {
     @Test
     void countsThatDoNotFitAreNeverTakenForOnesThatDo() {
         for (Counts counts : edges())
-            assertTrue(counts.fit() || ObjectLayout.dataOffset(counts.header()) > ObjectLayout.MAX_BYTES, counts::toString);
+            assertTrue(
+                    counts.fit() || ObjectLayout.dataOffset(counts.header()) > ObjectLayout.MAX_BYTES,
+                    counts::toString);
     }
 
     @Test

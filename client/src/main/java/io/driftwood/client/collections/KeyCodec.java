@@ -184,9 +184,11 @@ record KeyCodec<K>(
 
     /** A zero byte is written as two. In a key that is a plain string or array it still counts as one. */
     private static int escapesIn(Object key) {
-        if (key instanceof String text) return (int) text.chars().filter(each -> each == 0).count();
+        if (key instanceof String text)
+            return (int) text.chars().filter(each -> each == 0).count();
         if (!(key instanceof byte[] bytes)) return 0;
-        return (int) IntStream.range(0, bytes.length).filter(at -> bytes[at] == 0).count();
+        return (int)
+                IntStream.range(0, bytes.length).filter(at -> bytes[at] == 0).count();
     }
 
     private void writeAny(Object key, Writer out) {
