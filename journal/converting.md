@@ -98,3 +98,4 @@ It was tried once on six real nodes of `1c855ed`, which form two trios, and a di
 A third rule needs no cycle. Each survey says how many slots its shard has ever used, and the highest slot of each other shard that it points to. A reference past a shard's end was made after that shard's copy.
 That tells a mixture if the older shard has grown since, and one of the newer shards points to the growth. It misses one in which only fields changed, or freed slots were used again.
 To compare every reference's generation would tell more, but all the references would then pass between machines. Times of modification were not used, since a copy need not keep them.
+It was tried once on six real nodes of `1c855ed`, with the other rules taken out. It refused each of the two mixtures of their trios, and passed the directories of one stop.

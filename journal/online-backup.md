@@ -31,5 +31,5 @@ finishing the transactions that the cut caught half way. So `BackupHeap` loads r
 
 ## Not done
 
-A backup that is read or exported must fit in one machine's memory, and an export shows a map's nodes rather than its keys. Torture takes no backups of this kind: the simulator does, during its faults, and restores one on another number of nodes.
+A backup that is read or exported must fit in one machine's memory, and an export shows a map's nodes rather than its keys. At first only the simulator took such backups during its faults. Torture has since been given a round of them.
 All the data passes through the machine that runs `backup`, though not through any one in a restore.
