@@ -33,3 +33,9 @@ finishing the transactions that the cut caught half way. So `BackupHeap` loads r
 
 A backup that is read or exported must fit in one machine's memory, and an export shows a map's nodes rather than its keys. At first only the simulator took such backups during its faults. Torture has since been given a round of them.
 All the data passes through the machine that runs `backup`, though not through any one in a restore.
+
+## Beside a load
+
+One run, on four cores of a crowded machine, so it only steers. Four nodes had three cores, and the command shared the fourth with the planner, at 5,000 replans a second. Steps of 8 s ran in turn without a backup and with one.
+Their p99 was 25.6 and 89.3 ms, 22.6 and 34.4, and 18.4 and 24.2. The aim is a rise of at most a half, and two of the three missed it. How much is due to the shared core is not known, and full load has not been tried.
+Each backup took 105 or 106 MiB for a heap of 109, and 5 to 6 s.
