@@ -98,7 +98,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
 | [The tail at 100 nodes](tail.md) | A busy program confirms its own reads, and routing's constants stay | The tail is the hosts' quota of processor time, and the slowest machines |
 | [The new data path on 100 machines](hundred-machines.md) | Space the turns of a process that uses relay groups | A fifth off the release's p99, and 1.3 times the floor's. Power cuts lost nothing |
-| [Larchmont's load at full size](full-size.md) | Not yet run | The question, and the choice of machines |
+| [Larchmont's load at full size](full-size.md) | None yet: the miss is open | The audit of 2 billion objects was right, but under half of the rate was done, and a cycle took a minute |
 | [Saving packets in a large cluster](dear-packets.md) | Convoys, deferred frames and a lazy third member, where frames are spread thinly | 9 packets and a p99 of 5.3 ms at 400 simulated nodes, against 15 and 38 |
 | [Many nodes on one machine](crowded-machine.md) | No optimizing compiler, and a lower priority, for a crowded local cluster | 18 nodes on four cores take a light load from the start |
 | [Routing](routing.md) | One layer sends each frame direct or through a relay, within one budget of packets | At 100 nodes p50 went from 100 ms to 53; a budget that only followed the delay lost to a fixed one |

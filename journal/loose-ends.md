@@ -11,6 +11,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 ## Other leads
 
+- **400 nodes on a slow network refused over half of Larchmont's load,** at `ff8772ee`, and `status` called sound links down. Relay groups probably fall apart there ([the run](full-size.md#why-the-rate-is-missed)). No test shows it yet.
 - **Waits beside a paused node on a slow network** break the outside check's B7 and G7, as they do at `8f28e373` ([the runs](../results/outside.md#with-leases)). One run of torture broke promise 7 too, with a replan that waited 2,019 ms on a crowded disk. Neither was traced.
 - **A backup of format 2 or 3 that mixes two stops** can still pass, if the older shards have had a forced recovery, or if the cycles tell nothing and no newer shard points to a slot that they had yet to use ([why](converting.md#directories-from-two-stops)).
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
