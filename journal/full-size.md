@@ -48,7 +48,7 @@ What each fault cost in calls can't be told under that overload. Failures other 
 
 ## Why the rate is missed
 
-**The time goes between the processes, and hardly depends on the load.** A read of an immutable object took 127 to 154 ms in every step. On 100 machines it took 19 at the full rate.
+**The time goes between the processes, and hardly depends on the load.** A read of an immutable object took 127 to 154 ms in every step. On 100 machines it took 17 or 18 at the full rate.
 
 | in the quiet stretch, on the median machine | |
 |---|--:|
@@ -75,7 +75,7 @@ Which rule refused how many is not known. The slowest replans also waited 0.9 s 
 
 ## Why the cycles are long
 
-Marks take the same routes, with a bounded number in flight. A machine sent 116,000 a second under load, and 448,000 once the planners had left. Collection took only a twentieth of each loop.
+Marks take the same routes, with a bounded number in flight. A machine sent 116,000 a second under load, and 448,000 once the planners had left. Collection took only a twentieth of a core on each node.
 **Even with no load a cycle took 15 s,** so mending the routes would not by itself reach 10. The shard of the hub, which had 111 million referrers, received 1.07 times the median's marks.
 
 The longest slice of collection in the quiet stretch was 220 ms by the clock, and the most processor time in one was 35 ms. Neither was traced.
