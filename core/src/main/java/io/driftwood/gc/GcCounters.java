@@ -21,7 +21,7 @@ public final class GcCounters {
 
     /** Counts work that was done on the loop. */
     public void slice(long startNs, long endNs, long cpuNs) {
-        collectorNs += endNs - startNs; io.driftwood.platform.K.add(5,endNs,endNs-startNs);
+        collectorNs += endNs - startNs;
         if (turn.spend(startNs, endNs, cpuNs)) slowSlices++;
     }
 }

@@ -292,7 +292,7 @@ final class Checkpointer {
             return false;
         }
         int chunks = isOffloaded && !context.checkpoints().isDueAnyway() ? 0 : chunksDue();
-        if (chunks == 0 || io.driftwood.platform.K.k('c',0)>0 && hurry(source)==0 && System.nanoTime()-io.driftwood.platform.K.markNs<5000000) return false;
+        if (chunks == 0) return false;
         source.copy(chunks);
         return writeSlice();
     }

@@ -148,7 +148,7 @@ final class Leader implements Role {
 
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
-        int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? io.driftwood.platform.K.k('e',8) : 1;
+        int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
         if (full && log.bytes(log.commitIndex(), log.lastIndex()) < MAX_APPENDS_IN_FLIGHT * settings.appendBytes())
             window = MAX_SLOW_ENTRIES;
         return serving != null
@@ -339,7 +339,7 @@ final class Leader implements Role {
         long hedgeNs = hedgeNs();
         late = log.commitIndex() < log.lastIndex() && context.clock().reached(waitingSinceNs + hedgeNs);
         boolean feedsAll =
-                late || (io.driftwood.platform.K.k('z',0)==0 && readIndex.isNear() && !context.savesPackets().getAsBoolean());
+                late || (readIndex.isNear() && !context.savesPackets().getAsBoolean());
         for (int i = 0; i < followers.size(); i++) {
             Progress progress = followers.get(i);
             // R4. A deposed leader can name a learner, but not commit that. Were it to fill the learner's empty disk

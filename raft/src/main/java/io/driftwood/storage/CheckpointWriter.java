@@ -126,7 +126,7 @@ public final class CheckpointWriter {
         ByteBuffer written = page;
         int padded = FileFormat.roundUp(pageFilled, store.disk.blockBytes());
         FileFormat.zero(written, pageFilled, padded);
-        pagesInFlight++; io.driftwood.platform.K.add(6,System.nanoTime(),1);
+        pagesInFlight++;
         store.disk.write(Disk.IoQueue.BULK, name, pageOffset, written.limit(padded), sync, (@Nullable String why) -> {
             pagesInFlight--;
             store.giveBack(written);

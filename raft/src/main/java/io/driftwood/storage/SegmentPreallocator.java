@@ -34,7 +34,7 @@ final class SegmentPreallocator {
         if (zeros == null) zeros = disk.allocate(pageBytes);
         String name = file == null ? files.take(FilePool.ANYONE) : file;
         file = name;
-        writing = true; io.driftwood.platform.K.add(12,System.nanoTime(),1);
+        writing = true;
         disk.write(Disk.IoQueue.BULK, name, filledBytes, zeros, isLast, failure -> written(name, isLast, failure));
     }
 

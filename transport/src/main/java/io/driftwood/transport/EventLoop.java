@@ -1,6 +1,5 @@
 package io.driftwood.transport;
 
-import io.driftwood.platform.K;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
@@ -82,7 +81,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private @Nullable Actor actor;
     private @Nullable Throwable failure;
     private boolean turnBegun;
-    private boolean hasSent; long lastEnd,lastCpu;
+    private boolean hasSent;
     private long turnBeganNs;
     private volatile boolean woken;
     private volatile boolean closing;
@@ -273,7 +272,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     @Override
     public void sendNow() {
         sockets.endTurn(turnBeganNs);
-        hasSent = true; if(K.k('r',0)>0){reap.run();}
+        hasSent = true;
     }
 
     @Override
@@ -436,8 +435,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         context.deferred.doSlice(turnBeganNs);
         long endNs = System.nanoTime();
         context.counters.turnTook(turnBeganNs, endNs);
-        turnBegun = false; K.tick(endNs); K.add(callbackQueue==null?0:1,endNs,(endNs-turnBeganNs)/1000);
- if(callbackQueue!=null)K.add(2,endNs,Math.min(1000000,(endNs-lastEnd)/1000)); else {long c=cpuTime(endNs); if(endNs-turnBeganNs>2000000)K.add(10,endNs,Math.max(0,(endNs-turnBeganNs-(c-lastCpu))/1000)); lastCpu=c;} lastEnd=endNs;
+        turnBegun = false;
         afterTurn.accept(endNs);
         return more || hasCallbacks();
     }
@@ -527,7 +525,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
         @Override
         public void receive(Link from, Reader frame) {
-            if (failure == null) Objects.requireNonNull(actor).receive(from, frame); if(K.k('r',0)>0)reap.run();
+            if (failure == null) Objects.requireNonNull(actor).receive(from, frame);
         }
 
         /** Through a timer, so that the actor is never entered from within its own call. */

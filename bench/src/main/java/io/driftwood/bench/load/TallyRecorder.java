@@ -17,7 +17,7 @@ final class TallyRecorder {
     }
 
     void acknowledged(boolean won, long intendedStartNs) {
-        long us=usSince(intendedStartNs); latenciesUs.recordValue(us); io.driftwood.platform.K.add(7,intendedStartNs,Math.min(us,20000)); if(us>10000)io.driftwood.platform.K.add(8,intendedStartNs,us); if(us>7000)io.driftwood.platform.K.add(9,intendedStartNs,us);
+        latenciesUs.recordValue(usSince(intendedStartNs));
         count(won ? Count.WON : Count.LOST);
     }
 

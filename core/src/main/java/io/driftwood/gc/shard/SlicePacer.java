@@ -47,7 +47,7 @@ final class SlicePacer {
 
     /** Begins a slice, and returns the most work for it. */
     int begin(long allocatedNow, long nowNs) {
-        owed += io.driftwood.platform.K.k('w',22) * (allocatedNow - allocated);
+        owed += WORK_PER_ALLOCATION * (allocatedNow - allocated);
         allocated = allocatedNow;
         long elapsedNs = nowNs - startNs;
         long due = Math.max(owed * Math.min(elapsedNs, SMOOTHING_NS) / SMOOTHING_NS, elapsedNs / NS_PER_MIN_WORK);
@@ -56,12 +56,12 @@ final class SlicePacer {
         owed = Math.max(0, owed - earned);
         startNs = nowNs;
         int slices = Math.clamp(othersNs() / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE);
-        return Math.clamp(credit, io.driftwood.platform.K.k('m',256), slices * sliceWork);
+        return Math.clamp(credit, Math.ceilDiv(sliceWork, 256), slices * sliceWork);
     }
 
     /** The most time for the slice, given what is left of the turn's budget. A trace that is behind takes a third of the loop. */
     long lengthNs(long leftNs) {
-        return Math.max(MIN_SLICE_NS, Math.min(Math.min(othersNs() / 2,credit>=MAX_CREDIT?Long.MAX_VALUE:1000L*io.driftwood.platform.K.k('s',9999)), leftNs));
+        return Math.max(MIN_SLICE_NS, Math.min(othersNs() / 2, leftNs));
     }
 
     private long othersNs() {
@@ -72,7 +72,7 @@ final class SlicePacer {
     void end(int work, boolean isTracing, long nowNs) {
         credit = isTracing ? Math.max(0, credit - work) : 0;
         if (!isTracing) owed = 0;
-        wasTracing = isTracing; if(isTracing&&io.driftwood.platform.K.k('c',0)>0)io.driftwood.platform.K.markNs=nowNs;
+        wasTracing = isTracing;
         endNs = nowNs;
     }
 

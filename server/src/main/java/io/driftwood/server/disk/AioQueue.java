@@ -68,7 +68,7 @@ final class AioQueue {
     private @Nullable Descriptor descriptor() {
         for (int i = 0; i < descriptors.size(); i++) {
             Descriptor each = descriptors.get(i);
-            if (each.file.equals(file) && beganNs - each.openedNs < OpenFiles.LOOK_EVERY_NS*io.driftwood.platform.K.k('a',1)) return each;
+            if (each.file.equals(file) && beganNs - each.openedNs < OpenFiles.LOOK_EVERY_NS) return each;
         }
         return null;
     }
@@ -85,7 +85,7 @@ final class AioQueue {
     }
 
     private void threadWrote(@Nullable String failure) {
-        {long n=System.nanoTime();io.driftwood.platform.K.add(11,n,(n-beganNs)/1000);} Descriptor oldest = descriptors.get(nextToOpen);
+        Descriptor oldest = descriptors.get(nextToOpen);
         if (failure == null && descriptor() == null && !oldest.isOpening) reopen(oldest);
         end(failure);
     }
@@ -105,7 +105,7 @@ final class AioQueue {
     }
 
     private void end(@Nullable String failure) {
-        from = null; {long n=System.nanoTime();io.driftwood.platform.K.add(3+tag,n,(n-beganNs)/1000);}
+        from = null;
         completion.completed(failure);
     }
 

@@ -51,6 +51,6 @@ final class RequestsInFlight {
      */
     long lingerNs(int loops) {
         long byCountNs = Math.max(0, (long) loops * count - MIN_TO_LINGER) * LINGER_PER_REQUEST_NS;
-        return Math.min(1000L*io.driftwood.platform.K.k('l',400), Math.min(byCountNs, meanRoundTripNs / io.driftwood.platform.K.k('q',4)));
+        return Math.min(MAX_LINGER_NS, Math.min(byCountNs, meanRoundTripNs / LINGERS_IN_A_ROUND_TRIP));
     }
 }
