@@ -20,8 +20,6 @@ final class SlicePacer {
     private static final long MAX_CREDIT = 1 << 18;
 
     private static final long MIN_SLICE_NS = 100_000;
-    /** A long turn shows that requests are queueing, and a long slice would make the next longer still (journal/slow-replans.md). */
-    private static final long USUAL_SLICE_NS = 150_000;
 
     /** A4: a turn gets another slice's worth for each time this long, or an overload's long turns would starve collection. */
     private static final long TURN_NS_PER_SLICE = 3_000_000;
@@ -63,8 +61,7 @@ final class SlicePacer {
 
     /** The most time for the slice, given what is left of the turn's budget. A trace that is behind takes a third of the loop. */
     long lengthNs(long leftNs) {
-        long mostNs = credit < MAX_CREDIT ? Math.min(USUAL_SLICE_NS, leftNs) : leftNs;
-        return Math.max(MIN_SLICE_NS, Math.min(othersNs() / 2, mostNs));
+        return Math.max(MIN_SLICE_NS, Math.min(othersNs() / 2, leftNs));
     }
 
     private long othersNs() {

@@ -29,19 +29,6 @@ class SlicePacerTest {
     }
 
     @Test
-    void aFewLongTurnsGetShortSlicesAndTheTraceMakesUpForThem() {
-        run(400 * US, 400, 10);
-        for (int turn = 0; turn < 5; turn++) {
-            nowNs += 2000 * US;
-            allocated += 800;
-            pacer.begin(allocated, nowNs);
-            assertEquals(150 * US, pacer.lengthNs(1000 * US));
-            pacer.end(15_000, true, nowNs);
-        }
-        assertEquals(22 * 400_000, (double) run(400 * US, 400, 10).getSum(), 250_000);
-    }
-
-    @Test
     void aTraceThatIsTooSlowSaysSo() {
         run(500 * US, 800, 100);
         assertTrue(pacer.backlog() > 500_000);
