@@ -21,7 +21,6 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int MIN_SECONDS = 20;
     private static final int MAX_SECONDS = 900;
     private static final int PROBE_WARM_UP_S = 1;
-    private static final int TRIES_AFTER_STALLS = 3;
     private static final int CONFIRMATIONS = 6;
     private static final double BACK_OFF = 0.88;
     private static final double FIRST_RATE_PER_NODE = 1500;
@@ -210,15 +209,7 @@ public final class BenchCommand implements Callable<Integer> {
         return RateSearch.highest(first, unloaded, next -> probe(job, next)).orElse(unloaded);
     }
 
-    /** One that has only met a stall is made again, since a lower rate would meet that just as often. */
     private boolean probe(Job job, double probeRate) throws InterruptedException {
-        for (int left = TRIES_AFTER_STALLS; !probeOnce(job, probeRate); left--) {
-            if (left == 0 || !trials.getLast().hasOnlyStalled(limitMs)) return false;
-        }
-        return true;
-    }
-
-    private boolean probeOnce(Job job, double probeRate) throws InterruptedException {
         job.recover();
         Trial trial = job.trial(
                 probeRate, PROBE_WARM_UP_S, stats -> stats.second() < PROBE_WARM_UP_S + probeS && !isSwamped(stats));

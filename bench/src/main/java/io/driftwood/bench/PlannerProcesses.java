@@ -30,7 +30,6 @@ public final class PlannerProcesses implements AutoCloseable {
     private static final List<String> COLLECTOR =
             List.of("-XX:+UseParallelGC", "-Xmn700m", "-XX:MaxTenuringThreshold=1");
 
-    private static final int MAX_COLLECTOR_THREADS = 3;
     private static final Duration EXIT_PATIENCE = Duration.ofSeconds(20);
 
     private final List<Process> processes = new ArrayList<>();
@@ -47,7 +46,7 @@ public final class PlannerProcesses implements AutoCloseable {
             command.addAll(jvmOptions());
             if (options.plannerLoops > 1) command.addAll(jvmOptionsFor(options.plannerLoops));
             if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
-                command.addAll(collectorFor(cores, options.plannerLoops));
+                command.addAll(COLLECTOR);
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), PlannerProcesses.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
@@ -64,16 +63,6 @@ public final class PlannerProcesses implements AutoCloseable {
         if (lingerUs >= 0) options = options.linger(Duration.of(lingerUs, ChronoUnit.MICROS));
         options = options.loops(Integer.parseInt(args[5]));
         Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
-    }
-
-    /** Its replans wait for each pause, so it collects on a few of the cores that it may use. */
-    private static List<String> collectorFor(String cores, int loops) {
-        int usable = cores.isEmpty()
-                ? Runtime.getRuntime().availableProcessors()
-                : CoreSet.parse(cores).size();
-        int threads = Math.max(loops, Math.min(usable, MAX_COLLECTOR_THREADS));
-        return Stream.concat(COLLECTOR.stream(), Stream.of("-XX:ParallelGCThreads=" + threads))
-                .toList();
     }
 
     /** As much heap, and as many threads to collect it, as so many planners with one loop each would have. */

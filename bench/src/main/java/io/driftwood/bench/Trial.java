@@ -62,20 +62,6 @@ record Trial(
         return strains;
     }
 
-    /** Whether nothing was amiss but the latency of a few seconds. */
-    boolean hasOnlyStalled(double limitMs) {
-        return storedOverLive() <= MAX_STORED_OVER_LIVE && isMostlyWithin(timeline, limitMs);
-    }
-
-    static boolean isMostlyWithin(List<SecondStats> timeline, double limitMs) {
-        List<SecondStats> measured =
-                timeline.stream().filter(stats -> !stats.warmUp()).toList();
-        long within = measured.stream()
-                .filter(stats -> stats.replans() > 0 && stats.p99Ms() <= limitMs)
-                .count();
-        return within > 0 && 2 * within >= measured.size() && measured.stream().allMatch(stats -> stats.missed() == 0);
-    }
-
     double wonPerS() {
         return tally().get(Count.WON) / planners.seconds();
     }
