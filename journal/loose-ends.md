@@ -38,6 +38,15 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **Rival `putAll`s in scopes queue for seconds on a small map with an index,** since they are then transactions. At `fe94e544` five took 2.2 to 2.8 s beside a build and a failed node, and one [ran out of time](../results/outside.md). Only the record was read.
 - **Torture's `new-credentials` still restarts every node after each step,** so only `CredentialChangeTest` changes them on real processes with no restart.
 
+## From the last outside check, and from reading the changed tests
+
+- **A slow network was taken for an overload at `5cf348f0`** ([seed 8101](../results/outside.md#the-last-check)). After the round trip became 100 ms, the median call took 186, 234 and 303 ms in successive seconds, and then 2,093 were refused.
+  In each of the next nine seconds 17 to 852 more were, while calls took only 113 to 133 ms. So the credit seems to have stayed just short of the 700 or so calls that had to be in flight. That is a guess, and was not traced.
+- **A slow disk was not noticed on a crowded machine** (seed 8102). Its peers were slow too, which may be the whole reason.
+- **Four rewritten tests had each lost a check,** which they have again, and pass. `CreditTest` made calls 2 to 5 times as costly, where its predecessor made them 20 to 50, and bounded the median in place of the mean.
+  `HeapTest` no longer outlived a generation one object at a time. `SweepPaceTest` tied only channels to the pace of allocation. `ShardModel` took from the product which claims clash, and `ClaimedUseTest` now states that.
+- **`SpinCheck` is looser than the limit that it replaced,** but for a loop that never sleeps. It passes any waste of under 250,000 events a second, however long, and any spin that ends a call for each 200 events. Seed 514 broke the old limit.
+
 ## Two failures of the suite that never came again
 
 - **At `88129370` the `embedded` part never ended, once.** Its log was not kept, so the test is not known. It did not hang in 33 further runs on crowded cores, nor when the tests that race threads were repeated by themselves:
