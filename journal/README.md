@@ -63,6 +63,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [How much of the disk a node goes round](disk-footprint.md) | A small idle group lets go of old segments early | 12 GB for 16, and a sixth fewer bytes |
 | [The highest rate](highest-rate.md) | Report a fixed rate, since the search is too noisy | 240,000 a second at a p99 of 8 to 11 ms |
 | [Which replans are slow](slow-replans.md) | Change nothing, since no remedy was timed well enough | Most meet a mark and a checkpoint together, or a stalled disk |
+| [Targets and figures](targets-and-figures.md) | Judge every system by its best step of 4 s | 1.4 times Valkey, where the aim was 2. Only the target for memory is met |
+| [Which replans are slow](slow-replans.md) | Most slow replans meet a mark and a checkpoint together, or a stalled disk. No remedy was kept. |
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
