@@ -21,7 +21,7 @@ These are three runs of `54137161`, in turn with `8f28e373`, unless a row says o
 | p50 and p99 at 100,000 | 2 and 5 ms | 5.4 and 24; 2.6 and 5.1; 4.8 and 13. The release: 4.1 and 7.6; 4.3 and 9.0; 4.3 and 20. At `ff8772ee`: 2.5 to 3.3, and 4.3 to 5.5 | missed |
 | a kill and restart at 168,000 | no miss; p99 under 20 ms from 2 s on | no miss; the worst seconds had 49, 52 and 46 ms | missed |
 | three nodes, 8 cores each against 2 | 3 times | 320,000 each time, against 180,000 once and no step twice. The most won at any p99 was 1.5 to 1.7 times | missed |
-| the longest wait for collection, in ten minutes | under 5 ms | not run | not established |
+| the longest wait for collection, in ten minutes | under 5 ms | One run of `5cf348f0` at 168,000: a slice of 5.1 ms, though none used over 3.0 of processor time, and a JVM pause of 0.5. Withheld credit is not measured. Its p99 was 7.6 ms, and it qualified | missed |
 | memory for a copy | 84 bytes | 79 to 80 | **met** |
 
 | other targets | | figure | |
@@ -40,4 +40,4 @@ With eight cores each, overloaded nodes take 37 to 38 µs, and the six planners,
 ## What is not explained
 
 Two of the three plain runs at `54137161` turned slow after their first step, even at 100,000 a second, and partly recovered. So did two with TLS, and one before its backup. The host withheld only about 1 s in the rounds with the first four.
-The release had one such step, and `ff8772ee`, on another machine, one. The control's sync took up to 36 ms on this machine and 6 on that, so the disk is a suspect. **The two commits were not run in turn, so a regression is not ruled out.**
+The run of ten minutes, on a later commit and a fresh machine, had no such spell in its first 40 s. The release had one such step, and `ff8772ee`, on another machine, one. The control's sync took up to 36 ms on this machine and 6 on that, so the disk is a suspect. **The two commits were not run in turn, so a regression is not ruled out.**
