@@ -55,6 +55,7 @@ Three of the runs at 260,000 had other JVM options. Only one run on each side wa
 
 Two things were written and are not in the product. One limits a slice to 150 µs only until the trace is behind, which an overload needs. It passed 150 seeds, and was not timed.
 The other has the bench's search repeat a probe whose seconds were mostly within the limit. It was never run on a cluster.
+They are `137a50a5` and `b28f8f63`, and the variants and their probes are `f43aa4e2`.
 
 ## What separates us from the floor
 
