@@ -34,7 +34,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [What is left of applying and reading](apply-and-read-misses.md) | Prefetch blanks too | A third of each is waiting for memory, and the rest is flat |
 | [Adds within bounds](escrow.md) | Prepared adds share a field through an escrow | Over 14,000 commits a second on one vessel, from 56 |
 | [Queueing inside the program](own-queues.md) | A loser waits in its own loop, and the shard that it lost at becomes the home | 256 callers of a counter make 2 attempts for each commit, from 52 |
-| [Handing an object on](handing-over.md) | Waking the next claimant early was built, and is out until its checks are finished | 16 programs on a counter commit half as much again; standing-queue stays open |
+| [Handing an object on](handing-over.md) | Wake the next claimant early | 16 programs on a counter commit half as much again; standing-queue stays open |
 | [A replan that books](booking-replan.md) | It commits in two rounds, and never waits for room to prepare while it holds some | The aim of 10 ms is missed |
 | [Deliveries wait for an entry](riding-deliveries.md) | New objects wait up to 2 ms at their destination, and decisions go at once | 16.5 packets for a replan among 40 simulated nodes, from 18.4 |
 | [Finding what has just been posted](finding-posts.md) | An index that seldom forgets, and pipelined deliveries | Retries went from 0.4 ms of a replan's mean time to none, at 340,000 a second |

@@ -1,11 +1,11 @@
 # Handing an object to the next claimant
 
-**Decision.** This was built and then taken out, because [its checks are unfinished](#why-it-is-out). In it, a leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
+**Decision.** This was built, [taken out](#why-it-was-out-for-a-while), and put back at `de690dd1` so that the last check would cover it. It has not been timed. A leader wakes the next claimant when the last one's withdrawal *enters* its log, and holds that claimant's read until the withdrawal is applied (X9, `TurnCaller`). Both are hints, and no format changes.
 **It shortens [standing-queue](bugs/standing-queue.md), and does not end it.**
 
 **The problem.** A claimant learnt of its turn only by renewing its claim, which is a logged write. Then it read. So an object stood idle for over a write's time in every turn.
 
-## Why it is out
+## Why it was out for a while
 
 To put it back, revert the commit "Take the wake of the next claimant out again". That also restores its test, its planted bugs and its lines in the manual.
 

@@ -54,7 +54,7 @@ each a pass through a log. The next in line could overlap those only by reading 
 
 [Queues inside each program](../own-queues.md) came later. With them more callers no longer slow an object down. In this scene, over four seeds, they took the median from 1,135 ms to 528, and two programs' refusals from 92 to 33. The longest waits are as they were.
 
-[Waking the next claimant](../handing-over.md) was built after that, and taken out with its checks unfinished. Over six seeds of each of the three slow scenes it took the failed calls from 137 to 2, and the median with no fault from 465 ms to 318.
+[Waking the next claimant](../handing-over.md) was built after that. Over six seeds of each of the three slow scenes it took the failed calls from 137 to 2, and the median with no fault from 465 ms to 318.
 But a paused node still cost over 1.5 s in four of the six seeds, and a paused program over 1 s in all. The three passes through a log are what is left.
 
 **Tests.** `LedgerWaitsTest` passes with writes of 13 ms, and is expected to fail with 30. One seed that passes is no fix: with the wake, the paused node's first seed kept promise 7 by luck.
