@@ -22,7 +22,6 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 - **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced.
 - **A coordinator that never lasts 30 s ends no lease,** so programs that keep dying can still fill the heap then. The scene of churn restarts it only every five minutes, and torture's spares it.
-- **Torture broke promise 7** in three runs on five cores, at `d0b0f84f`, with one loop and with two: calls waited 2.0 to 2.1 s at the first pause, on cold JVMs.
 - **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.

@@ -86,4 +86,4 @@ threads, the JIT and the JVM's collector always displace a loop.
 - A shard reaches another on the same node through the node's connection to itself.
 - Torture has had two short runs with `--loops 2` (seed 1, four nodes on five cores), the first with the connections that were removed. No answer was wrong in 710,000 calls, but **both failed promise 7**: three calls were refused after
   2.0 to 2.1 s around a pause, which came while the JVMs were cold and the usual p99 was 214 and 671 ms. In the second, the paused node's shards had new leaders within 0.5 s. The same seed failed the same way with one loop, so the loops are
-  probably not the cause. The waits were not traced, and a run with enough cores has yet to be made.
+  probably not the cause. Such waits were [traced later](quiet-torture.md), to a queue that forms before the pause.
