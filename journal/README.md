@@ -165,6 +165,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Loose ends of the new contracts](loose-ends.md) | Record the failures that were seen and not mended | 2 seeds of 4,000, and four other leads |
 | [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
+| [Torture on cores of its own](quiet-torture.md) | Keep its warm-up, though the first round often breaks promise 7 | The wait of 2 s is its own deadline, reached in a queue before the pause |
 | [Checking leases independently](checking-leases.md) | Judge jobs by a logbook that each transaction signs, and let no repeat excuse itself | 100,000 jobs took effect once under faults; reading the code found what no run did |
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
