@@ -7,8 +7,6 @@
 
 ## Why it was out for a while
 
-To put it back, revert the commit "Take the wake of the next claimant out again". That also restores its test, its planted bugs and its lines in the manual.
-
 - Seeds 1 to 500 passed with it, and so did the simulator's tests of contention, pauses and slow clusters.
 - Of the 34 planted bugs of rules X1 to X13 that seeds should catch, 21 were caught and 12 were not run to an end. `loops-share-numbers` survived 513 seeds, as it [has survived 400 before](loose-ends.md).
 - **Seed 514 failed with "the run spins",** with no bug planted, and with this change on top of `689d39df`. It was not traced, or tried without the change. That check was then a plain count of events, which has [misjudged a run before](loose-ends.md), and has since been replaced.

@@ -41,3 +41,9 @@ With eight cores each, overloaded nodes take 37 to 38 µs, and the six planners,
 
 Two of the three plain runs at `54137161` turned slow after their first step, even at 100,000 a second, and partly recovered. So did two with TLS, and one before its backup. The host withheld only about 1 s in the rounds with the first four.
 The run of ten minutes, on a later commit and a fresh machine, had no such spell in its first 40 s. The release had one such step, and `ff8772ee`, on another machine, one. The control's sync took up to 36 ms on this machine and 6 on that, so the disk is a suspect. **The two commits were not run in turn, so a regression is not ruled out.**
+
+## Whether the last changes cost anything
+
+`ff8772ee` and `5cf348f0` then took turns at `./driftwood bench --plain --node-cores 0-7 --planner-cores 8-15 --rate 240000 --warm-up 25`. No difference shows. In the first pair the host took the cores
+away: the older build did not end within 110 s, and the newer missed 86,139 replans. In the other two, the older build's p99 was 27.9 and 9.9 ms, on 6.3 and 6.1 of the nodes' cores, and the newer's was
+10.2 and 13.9, on 6.0. Every audit that ended was right.
