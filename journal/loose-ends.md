@@ -53,3 +53,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
   tries for ever to be told that a shard is full. Those tests' timeouts did nothing, since they interrupt, and a blocking call heeds no interrupt. They now end the test and print every thread's stack.
 - **At `ff8772ee` a paused node of `DurabilityTest` stopped cleanly as it woke,** as it would on a signal, while a second suite on the machine was ending. No code of the test's asks for that, and a local cluster checks a process's
   time of birth before it signals. The sender was not found.
+
+## The last check's seeds
+
+[Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and none has been traced. **Take 7013555 and 7013790 first, since they may be wrong answers.**
