@@ -57,3 +57,6 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## The last check's seeds
 
 [Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and none has been traced. **Take 7013555 and 7013790 first, since they may be wrong answers.**
+Two more failed in the next thousand, which was not finished: 7015456 (damage under a running node is not mended) and 7015626 (a copy is deleted before it is replaced).
+
+**`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. It is neither traced nor mended.
