@@ -63,20 +63,26 @@ public final class ReleaseJars {
         if (checkout == null)
             throw new ConversionException("the data is in format " + format.version() + ", and is read by the release"
                     + " that wrote it, at commit " + format.commit() + ". Say where that is, with --release");
+        Path release = build(checkout, format.commit(), progress);
+        return in(release, format, release);
+    }
+
+    /** Returns a built tree of one of a checkout's commits. */
+    public static Path build(Path checkout, String commit, Consumer<String> progress) throws IOException {
         Path releases = Files.createDirectories(checkout.resolve(".driftwood/releases"));
-        Path release = releases.resolve(format.commit());
+        Path release = releases.resolve(commit);
         if (Files.notExists(release)) {
-            progress.accept("Building the release at commit " + format.commit() + ", to read its data...");
+            progress.accept("Building the release at commit " + commit + ", to read its data...");
             Path draft = Files.createTempDirectory(releases, "unpacking");
             Path archive = draft.resolve("sources.tar");
-            run(checkout, "git", "archive", "--output=" + archive, format.commit());
+            run(checkout, "git", "archive", "--output=" + archive, commit);
             run(draft, "tar", "-xf", archive.toString());
             Files.delete(archive);
             // This fails if another process has got there first, and then its copy is used.
             if (!draft.toFile().renameTo(release.toFile())) FileTrees.delete(draft);
         }
         run(release, release.resolve("driftwood").toString(), "--version");
-        return in(release, format, releases);
+        return release;
     }
 
     private static @Nullable Path checkout() throws IOException {

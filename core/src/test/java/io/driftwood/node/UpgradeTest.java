@@ -22,11 +22,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class UpgradeTest {
-    private static final int NOW = VersionRange.SPOKEN.newest();
-    private static final VersionRange EARLIER = VersionRange.SPOKEN;
-    private static final VersionRange LATER = new VersionRange(NOW, NOW + 1);
+    private static final int NOW = VersionRange.SPOKEN.oldest();
+    private static final VersionRange EARLIER = new VersionRange(NOW, NOW);
+    private static final VersionRange LATER = VersionRange.SPOKEN;
 
-    private final TestCluster cluster = TestCluster.of(3);
+    private final TestCluster cluster = TestCluster.of(3, EARLIER);
 
     @AfterEach
     void close() {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A rolling upgrade, to a build that differs only in that it speaks one more version of the protocol.
+ * A rolling upgrade, from a build that differs only in that it speaks no later version of the protocol than the last release.
  *
  * <ol>
  *   <li>Throughout the storm a node starts on either build, by chance, so nodes go forward and back (U1).
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * No hello keeps the earlier build from what it can't read. If that ever reaches it, it throws, and so fails the run.
  */
 final class UpgradeScene {
-    private static final VersionRange EARLIER = VersionRange.SPOKEN;
-    private static final VersionRange LATER = new VersionRange(EARLIER.newest(), EARLIER.newest() + 1);
+    private static final VersionRange LATER = VersionRange.SPOKEN;
+    private static final VersionRange EARLIER = new VersionRange(LATER.oldest(), LATER.oldest());
 
     private final World world;
     private final Cluster cluster;

@@ -22,7 +22,7 @@ public record VersionRange(int oldest, int newest) {
     public static final int FIRST = 9;
 
     /** This build's. CONTRIBUTING.md says when and how to raise them. */
-    public static final VersionRange SPOKEN = new VersionRange(9, 9);
+    public static final VersionRange SPOKEN = new VersionRange(9, 10);
 
     public boolean contains(int version) {
         return oldest <= version && version <= newest;

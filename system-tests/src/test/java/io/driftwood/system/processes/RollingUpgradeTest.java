@@ -5,13 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalNode;
-import io.driftwood.cli.Main;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.convert.ReleaseJars;
 import io.driftwood.system.Commands;
 import io.driftwood.wire.VersionRange;
 import java.io.File;
@@ -26,53 +26,58 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 
-/** The manual's steps, between this build and one that speaks one more version of the protocol. */
+/** The manual's steps, from the last release's own nodes, commands and client to this build's. */
 class RollingUpgradeTest extends ClusterCase {
     private static final String NAME = "rolling";
-    private static final int NOW = VersionRange.SPOKEN.newest();
+    private static final String LAST_RELEASE = "c0f53b60";
+    private static final int EARLIER = VersionRange.SPOKEN.oldest();
+    private static final int LATER = VersionRange.SPOKEN.newest();
+
+    private final Path release = ReleaseJars.build(Path.of("..").toRealPath(), LAST_RELEASE, System.out::println);
+    private final String launcher = release.resolve("driftwood").toString();
+    private final List<String> earlierNode = List.of(launcher, "node");
+
+    RollingUpgradeTest() throws IOException {}
 
     @Test
     void nodesGoForwardBackAndForwardAgainAndNoCallFails() throws IOException {
-        compileLaterBuild();
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
-        nodes.start(NAME, 1, 2, 3);
+        nodes.start(earlierNode, NAME, 1, 2, 3);
         commands.succeeds("init --cluster " + NAME);
         nodes.awaitWell(3);
-        Process laterProgram = startLater(Counter.class, nodes.seeds());
-        assertEquals("counting", laterProgram.inputReader().readLine());
-
-        try (Driftwood earlierProgram = Driftwood.connect(nodes.options().deadline(PATIENCE));
-                var load = new AckedObjects(earlierProgram).failingNoCall().start()) {
-            restart(nodes, later(LocalNode.command()), 1);
+        Process earlierProgram = startCounting(withEarlierClient(javaCommand(Counter.class, nodes.seeds())));
+        Process laterProgram = startCounting(javaCommand(Counter.class, nodes.seeds()));
+        try (Driftwood heap = Driftwood.connect(nodes.options().deadline(PATIENCE));
+                var load = new AckedObjects(heap).failingNoCall().start()) {
+            restart(nodes, LocalNode.command(), 1);
             commands.succeeds("status", "can still be taken back. Upgrade nodes 2, 3.");
             commands.fails("finish-upgrade", "Upgrade nodes 2, 3.");
             load.awaitProgress();
-            restart(nodes, LocalNode.command(), 1);
+            restart(nodes, earlierNode, 1);
             load.awaitProgress();
-            for (int node = 1; node <= 3; node++) restart(nodes, later(LocalNode.command()), node);
+            for (int node = 1; node <= 3; node++) restart(nodes, LocalNode.command(), node);
             commands.fails("finish-upgrade", "Upgrade or evict program");
+            assertEveryAddIsThere(earlierProgram);
+            commands.succeeds("finish-upgrade", "Protocol version " + LATER + " is in force");
             load.awaitProgress();
-            load.verify(earlierProgram);
+            load.verify(heap);
         }
-        assertSays(
-                "Protocol version " + (NOW + 1) + " is in force",
-                startLater(Main.class, "finish-upgrade", "--seeds", nodes.seeds()));
-        commands.fails("status", "speaks protocol version " + (NOW + 1) + ", not " + VersionRange.SPOKEN);
+
+        Process status = start(List.of(launcher, "status", "--seeds", nodes.seeds()));
+        assertNotEquals(0, exitCodeAfter("speaks protocol version " + LATER + ", not " + EARLIER, status));
 
         nodes.stop(1);
         Map<Path, Integer> files = hashes(nodes.data(1));
-        nodes.start(NAME, 1);
+        nodes.start(earlierNode, NAME, 1);
         assertNotEquals(0, nodes.awaitExit(1));
         assertTrue(nodes.log(1).contains("run the later release"), nodes.log(1));
         assertEquals(files, hashes(nodes.data(1)));
-        nodes.start(later(LocalNode.command()), NAME, 1);
+        nodes.start(NAME, 1);
         nodes.awaitLog(1, ": leads");
-        laterProgram.getOutputStream().close();
-        assertSays("every add is there", laterProgram);
+        assertEveryAddIsThere(laterProgram);
     }
 
     private static void restart(Deployment nodes, List<String> launcher, int node) throws IOException {
@@ -82,32 +87,29 @@ class RollingUpgradeTest extends ClusterCase {
         nodes.awaitWell(3);
     }
 
-    /** The one line that CONTRIBUTING.md says to change. */
-    private void compileLaterBuild() throws IOException {
-        String source = Files.readString(Path.of("../wire/src/main/java/io/driftwood/wire/VersionRange.java"));
-        String raised =
-                source.replaceFirst("SPOKEN = .*;", "SPOKEN = new VersionRange(" + NOW + ", " + (NOW + 1) + ");");
-        Path file = Files.writeString(directory().resolve("VersionRange.java"), raised);
-        String[] arguments = {
-            "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", laterClasses(), file.toString()
-        };
-        assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments));
+    /** The release's jars come first, and so hide this build's classes. */
+    private List<String> withEarlierClient(List<String> javaCommand) throws IOException {
+        try (Stream<Path> builds = Files.list(release.resolve(".driftwood/builds"))) {
+            Path jars = builds.filter(Files::isDirectory).findFirst().orElseThrow();
+            List<String> command = new ArrayList<>(javaCommand);
+            int at = command.indexOf("-cp") + 1;
+            command.set(at, jars.resolve("*") + File.pathSeparator + command.get(at));
+            return command;
+        }
     }
 
-    private String laterClasses() {
-        return directory().resolve("later").toString();
+    private Process startCounting(List<String> command) throws IOException {
+        Process counter = start(command);
+        assertEquals("counting", counter.inputReader().readLine());
+        return counter;
     }
 
-    private List<String> later(List<String> javaCommand) {
-        List<String> command = new ArrayList<>(javaCommand);
-        int at = command.indexOf("-cp") + 1;
-        command.set(at, laterClasses() + File.pathSeparator + command.get(at));
-        return command;
+    private void assertEveryAddIsThere(Process counter) throws IOException {
+        counter.getOutputStream().close();
+        assertEquals(0, exitCodeAfter("every add is there", counter));
     }
 
-    private Process startLater(Class<?> main, String argument, String... more) throws IOException {
-        List<String> command = later(javaCommand(main, argument));
-        command.addAll(List.of(more));
+    private Process start(List<String> command) throws IOException {
         Process process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.appendTo(errors().toFile()))
                 .start();
@@ -129,10 +131,10 @@ class RollingUpgradeTest extends ClusterCase {
         return directory().resolve("errors");
     }
 
-    private void assertSays(String words, Process process) throws IOException {
+    private int exitCodeAfter(String words, Process process) throws IOException {
         String said = process.inputReader().lines().toList() + Files.readString(errors());
         assertTrue(said.contains(words), said);
-        assertEquals(0, process.onExit().join().exitValue(), said);
+        return process.onExit().join().exitValue();
     }
 
     /** Adds to a counter on each shard until its input ends. It repeats no call. */
