@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -25,13 +27,18 @@ final class OwnChanges {
 
     private final Set<Long> asked = new HashSet<>();
     private final List<CompletableFuture<View>> reads = new ArrayList<>();
+    private final List<CompletableFuture<?>> awaited = new ArrayList<>();
     private int objects;
 
     interface Source {
         /** Reads from the cluster. */
         CompletableFuture<View> read(long id, ReadPath path);
 
-        /** The object as the transaction will leave it, given how it was read. Null if it is neither read nor new. */
+        /** Null, unless a write to the object still waits for its value, or has failed to get it. */
+        @Nullable
+        CompletableFuture<?> unsettled(long id);
+
+        /** The object as the transaction will leave it, given how it was read. Null if it is neither read nor new, or is unsettled. */
         @Nullable
         View changed(long id, @Nullable View read);
     }
@@ -52,15 +59,17 @@ final class OwnChanges {
         try {
             for (CompletableFuture<View> read : reads) read.join().forEach(view -> known.put(view.id(), view));
             reads.clear();
+            awaited.forEach(CompletableFuture::join);
+            awaited.clear();
             changed.clear();
             objects = 0;
             View root = visit(start, path);
-            if (reads.isEmpty()) result.complete(root);
+            if (awaited.isEmpty()) result.complete(root);
         } catch (RuntimeException failure) {
             result.completeExceptionally(failure);
         }
         if (result.isDone()) return;
-        var unused = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        var unused = CompletableFuture.allOf(awaited.toArray(CompletableFuture[]::new))
                 .whenComplete((all, failure) -> walk(result));
     }
 
@@ -71,7 +80,14 @@ final class OwnChanges {
     }
 
     private void ask(long id, ReadPath then) {
-        if (id != Refs.NULL && asked.add(id)) reads.add(source.read(id, then));
+        if (known.containsKey(id)) {
+            // It may have been settled just now.
+            awaited.add(requireNonNullElseGet(source.unsettled(id), CompletableFuture::allOf));
+        } else if (id != Refs.NULL && asked.add(id)) {
+            CompletableFuture<View> read = source.read(id, then);
+            reads.add(read);
+            awaited.add(read);
+        }
     }
 
     private @Nullable View find(long id, ReadPath then) {

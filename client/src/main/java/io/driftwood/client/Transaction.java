@@ -74,23 +74,23 @@ public final class Transaction {
     public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
         if (writes.all.isEmpty() && !isNew(object)) return readings.read(object, path);
-        return new Changes(Integer.MAX_VALUE, workspace.created).readAsync(object, path);
+        return readAsync(soFar(Integer.MAX_VALUE, workspace.created), object, path);
     }
 
     /** A {@link #readAsync} that shows the changes made so far and none that come later, for what reads as it is consumed. */
     public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
         checkRunning();
 
-        Changes soFar = new Changes(writes.all.size(), workspace.snapshot());
-        return soFar::readAsync;
+        ChangesSoFar soFar = soFar(writes.all.size(), workspace.snapshot());
+        return (object, path) -> readAsync(soFar, object, path);
     }
 
     /** The same for one object alone. It asks nothing of the cluster if the object is mutable, and this attempt has read it. */
     public synchronized CompletableFuture<View> recall(Ref object) {
-        Changes soFar = new Changes(writes.all.size(), workspace.created);
+        ChangesSoFar soFar = soFar(writes.all.size(), workspace.created);
         long id = idOf(object);
         View known = isNew(object) || readings.latest(id) != null ? soFar.changed(id, readings.latest(id)) : null;
-        return known != null ? CompletableFuture.completedFuture(known) : soFar.readAsync(object, ReadPath.NONE);
+        return known != null ? CompletableFuture.completedFuture(known) : readAsync(soFar, object, ReadPath.NONE);
     }
 
     /** Reads one field. Only that field has to stay as it is, so others may write or add to the rest meanwhile. */
@@ -131,24 +131,21 @@ public final class Transaction {
     private synchronized CompletableFuture<View> read(Ref object, SomeFields fields) {
         long id = idOf(object);
         if (isNew(object) || readings.latest(id) != null) return recall(object);
-        Changes soFar = new Changes(writes.all.size(), workspace.created);
+        ChangesSoFar soFar = soFar(writes.all.size(), workspace.created);
+        if (soFar.unsettled(id) != null) return recall(object);
         List<Access> all = writes.changes(id) ? writes.to(id, Integer.MAX_VALUE) : List.of();
         for (Access write : all) if (SomeFields.isReshaping(write)) return recall(object);
         CompletableFuture<View> alone = readings.read(object, fields);
         if (!all.isEmpty()) {
             workspace.keepBorrowed();
-            alone = alone.thenApply(
-                    read -> after(all.stream().filter(fields::areChangedBy).toList(), read));
+            alone = alone.thenApply(read ->
+                    soFar.after(all.stream().filter(fields::areChangedBy).toList(), read));
         }
         // The object may lack the field, as an older record does. Only its whole image can show the commit that it
         // still does.
         return alone.exceptionallyCompose(failure -> failure.getCause() instanceof BadArgumentException
-                ? soFar.readAsync(object, ReadPath.NONE)
+                ? readAsync(soFar, object, ReadPath.NONE)
                 : CompletableFuture.failedFuture(failure));
-    }
-
-    private View after(List<Access> own, View read) {
-        return new View(owner, read.id(), read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
     }
 
     /** The commit validates a view that was read in a scope as if this attempt had read it, which saves reading it again. */
@@ -218,50 +215,22 @@ public final class Transaction {
                 .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), value, view));
     }
 
-    /** The first so many writes, and the new objects as they then were. */
-    private final class Changes implements OwnChanges.Source {
-        private final int writeCount;
-        private final NewObjects newObjects;
+    private ChangesSoFar soFar(int writeCount, NewObjects newObjects) {
+        return new ChangesSoFar(this, owner, readings, workspace, writes, writeCount, newObjects);
+    }
 
-        Changes(int writeCount, NewObjects newObjects) {
-            this.writeCount = writeCount;
-            this.newObjects = newObjects;
-        }
+    private synchronized CompletableFuture<View> readAsync(ChangesSoFar soFar, Ref object, ReadPath path) {
+        checkRunning();
+        if (soFar.writeCount() == 0 && !isNew(object)) return readings.read(object, path);
+        return new OwnChanges(soFar, idOf(object), path).read();
+    }
 
-        CompletableFuture<View> readAsync(Ref object, ReadPath path) {
-            synchronized (Transaction.this) {
-                checkRunning();
-                if (writeCount == 0 && !isNew(object)) return readings.read(object, path);
-                return new OwnChanges(this, idOf(object), path).read();
-            }
-        }
-
-        /** One that had yet to be defined has no earlier state to show. */
-        private byte[] newImage(long name) {
-            int slot = Refs.slot(name);
-            return newObjects.isDefined(slot) ? newObjects.image(slot) : workspace.image(name);
-        }
-
-        @Override
-        public CompletableFuture<View> read(long id, ReadPath path) {
-            synchronized (Transaction.this) {
-                workspace.keepBorrowed();
-                return readings.read(owner.handle(id), path);
-            }
-        }
-
-        @Override
-        public @Nullable View changed(long id, @Nullable View read) {
-            synchronized (Transaction.this) {
-                workspace.keepBorrowed();
-                if (Refs.isName(id)) {
-                    workspace.shown(id);
-                    return new View(owner, id, 0, newImage(id), 0, ReadPath.NONE);
-                }
-                if (read == null || !writes.changes(id)) return read;
-                return after(writes.to(id, writeCount), read);
-            }
-        }
+    /**
+     * For the typed layer: sets fields of an existing object to values that are not known yet. The first task keeps their place among
+     * the writes, and the second sets the same fields, or none. A read that would show them waits for it, or fails as it does.
+     */
+    public synchronized CompletableFuture<?> setLater(Ref object, Runnable now, CompletableFuture<Runnable> later) {
+        return writes.provisionally(idOf(object), now, later, this);
     }
 
     /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */

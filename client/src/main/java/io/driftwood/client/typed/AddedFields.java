@@ -25,17 +25,6 @@ record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<by
         return added;
     }
 
-    /** These, and then those of the other that come after them. */
-    AddedFields over(AddedFields old) {
-        return new AddedFields(type, over(refs, old.refs), over(longs, old.longs), over(bytes, old.bytes));
-    }
-
-    private static <T extends @Nullable Object> List<T> over(List<T> row, List<T> old) {
-        List<T> both = new ArrayList<>(row);
-        if (old.size() > row.size()) both.addAll(old.subList(row.size(), old.size()));
-        return both;
-    }
-
     /** An object that has these, and the record's own fields empty. */
     Draft draft(Known known) {
         Draft draft = Draft.of(

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a record was read from, if a newer program had stored more there than the record has a place for.
+ * What a record was read from, if another version had stored more there than the record has a place for.
  *
  * <ol>
  *   <li>Reading such a record puts its origin among its class's {@link Origins}.
@@ -39,7 +39,7 @@ record Origin(
 
     /** Throws unless it can be stored as an object or a message through this client, by a record that declares so many components. */
     void checkFitsObject(Driftwood writer, int known) {
-        if (components.stream().skip(known).anyMatch(component -> component != null))
+        if (components.size() > known)
             throw refusal("a nested record cannot take that into an object or a message of its own. Keep it nested");
         checkHeld();
         if (added != null && (heap == null || !heap.refersTo(writer)))
@@ -63,7 +63,7 @@ record Origin(
         return refusal(type, "its handles have closed with the scope or the attempt that read it. Read it again");
     }
 
-    WrongTypeException refusal(String why) {
+    private WrongTypeException refusal(String why) {
         return refusal(type, why);
     }
 

@@ -2,27 +2,23 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Ref;
 import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one class that were read with more than they have a place for, each with its {@link Origin}. It is empty unless a newer
- * program has written. A record is known by its identity, and weakly, since an equal one may have come from anywhere.
+ * program has written.
  *
- * <p>Nothing iterates over it, so no result depends on the JVM's collector. It has no thread, and belongs to the record's class, so it
- * keeps no class loader alive. The entry of a record that has gone is dropped only when the next of its class is read or stored. So an origin
- * with handles belongs to their client, and is only weakly here. Otherwise it would keep a closed client, or the automatic scope's objects.
+ * <p>It belongs to the record's class, so it keeps no class loader alive. The entry of a record that has gone is dropped only when the next
+ * of its class is read or stored. So an origin with handles belongs to their client, and is only weakly here. Otherwise it would keep a
+ * closed client, or the automatic scope's objects.
  */
 final class Origins {
     private static final AtomicLong REMEMBERED = new AtomicLong();
 
-    private final Map<Key, Supplier<@Nullable Origin>> byRecord = new ConcurrentHashMap<>();
-    private final ReferenceQueue<Object> gone = new ReferenceQueue<>();
+    private final WeakTable<Supplier<@Nullable Origin>> byRecord = new WeakTable<>();
 
     /** It changes whenever a record of any class is remembered. If it has not while a value was read, no record inside that had more. */
     static long stamp() {
@@ -32,16 +28,14 @@ final class Origins {
     void remember(Object record, Origin origin) {
         Ref handle = origin.handles().findFirst().orElse(null);
         if (handle != null) handle.keepInClient(record, origin);
-        byRecord.put(new Key(record, gone), handle == null ? () -> origin : new WeakReference<>(origin)::get);
+        byRecord.put(record, handle == null ? () -> origin : new WeakReference<>(origin)::get);
         REMEMBERED.incrementAndGet();
     }
 
     @Nullable
     Origin of(Object record) {
-        if (byRecord.isEmpty()) return null;
-        sweep();
         try {
-            Supplier<@Nullable Origin> entry = byRecord.get(new Key(record, null));
+            Supplier<@Nullable Origin> entry = byRecord.get(record);
             if (entry == null) return null;
             Origin origin = entry.get();
             if (origin == null) throw Origin.closed(record.getClass());
@@ -52,28 +46,6 @@ final class Origins {
     }
 
     void sweep() {
-        if (byRecord.isEmpty()) return;
-        while (gone.poll() instanceof Key key) byRecord.remove(key);
-    }
-
-    private static final class Key extends WeakReference<Object> {
-        private final int hash;
-
-        Key(Object record, @Nullable ReferenceQueue<Object> queue) {
-            super(record, queue);
-            hash = System.identityHashCode(record);
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            if (other == this) return true;
-            Object record = get();
-            return record != null && other instanceof Key that && that.refersTo(record);
-        }
-
-        @Override
-        public int hashCode() {
-            return hash;
-        }
+        byRecord.sweep();
     }
 }

@@ -172,7 +172,10 @@ final class PlainValues {
 
     /** It shares no array or list with the original. */
     static @Nullable Object copyOf(@Nullable Object plain) {
-        List<Ref> refs = new ArrayList<>();
-        return decode(encode(plain, refs), refs::get);
+        if (plain instanceof byte[] bytes) return bytes.clone();
+        if (!(plain instanceof List<?> list)) return plain;
+        List<@Nullable Object> copy = new ArrayList<>(list.size());
+        for (Object element : list) copy.add(copyOf(element));
+        return list instanceof Flattened record ? record.with(copy) : copy;
     }
 }

@@ -124,6 +124,7 @@ final class RecordLayout {
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
         }
+        ReadRecords.add(record);
         shape.origins.sweep();
         boolean hasAdded = hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
@@ -151,17 +152,9 @@ final class RecordLayout {
                 added == null ? Draft.of(number, refCount, longCount, bytesCount) : added.draft(known), value, origin);
     }
 
-    /** The same, with the fields that a newer program has added to an object of this type, unless the record was read with its own. */
-    Draft draftOver(View old, Object value, Driftwood heap) {
-        Origin origin = originOf(value, heap);
-        AddedFields added = AddedFields.of(old, known);
-        AddedFields own = origin == null ? null : origin.added();
-        if (origin != null && own != null) {
-            if (own.type() != old.type())
-                throw origin.refusal("the value that it replaces is of another declaration. Remove that first");
-            added = own.over(added);
-        }
-        return fill(added.draft(known), value, origin);
+    /** A record that the program constructed, with the fields that a newer program has added to an object of this type. */
+    Draft draftOver(View old, Object value) {
+        return fill(AddedFields.of(old, known).draft(known), value, null);
     }
 
     /** See {@link Schema#copyOf}. */
@@ -178,6 +171,7 @@ final class RecordLayout {
         }
         Origin origin = shape.origins.of(value);
         if (origin != null) shape.origins.remember(copy, origin);
+        if (ReadRecords.has(value)) ReadRecords.add(copy);
         return copy;
     }
 

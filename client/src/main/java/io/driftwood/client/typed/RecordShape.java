@@ -34,6 +34,7 @@ final class RecordShape {
     /** As the heap remembers them, those that are retired included. */
     final List<String> declarations = new ArrayList<>();
 
+    final List<Integer> retiredPositions = new ArrayList<>();
     final MethodHandle constructor;
     final Origins origins = new Origins();
 
@@ -63,6 +64,14 @@ final class RecordShape {
                 case "byte[]" -> new byte[0];
                 default -> type.absent();
             };
+        }
+
+        /** Its place in a nested record's plain value, or what this program would store for what it reads if that is empty. */
+        @Nullable
+        Object plainIn(List<?> components) {
+            if (position >= components.size()) return type.flatten(inOlderValue(), 0);
+            Object plain = components.get(position);
+            return plain != null ? plain : type.flatten(type.absent(), 0);
         }
 
         boolean mayReadRounded() {
@@ -131,7 +140,8 @@ final class RecordShape {
         constructor = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
         this.type = type;
         mayReadRounded = members.stream().anyMatch(Member::mayReadRounded);
-        hasStructure = members.stream().anyMatch(member -> member.type.structure() != Structure.Plain.VALUE);
+        hasStructure =
+                members.stream().anyMatch(member -> member.type.structure().mayHaveMore());
     }
 
     private void takeRetired(List<Retired> retired) {
@@ -139,6 +149,7 @@ final class RecordShape {
             String field = retired.remove(0).field();
             if (!field.matches("[^;]+ [^; ]+"))
                 throw new DeclarationException("a retired field is a type and a name, not '" + field + "'");
+            retiredPositions.add(declarations.size());
             declarations.add(field);
         }
     }
@@ -164,20 +175,30 @@ final class RecordShape {
             }
         }
         Origin origin = origins.of(record);
-        if (origin == null) return Arrays.asList(plain);
+        if (origin == null) return new Flattened(record, Arrays.asList(plain));
         origin.checkFitsNested();
-        return (List<?>) new Structure.Components(type).mergeWithMore(origin.components(), Arrays.asList(plain));
+        return new Flattened(
+                record, new Structure.Components(type).over(origin.components(), Arrays.asList(plain), true));
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
     Object restore(List<?> plain) {
         long stamp = Origins.stamp();
         Object record = construct(plain);
+        // The copy of a record that the program constructed is as new as that is.
+        if (plain instanceof Flattened copied && !copied.wasRead()) return record;
+        ReadRecords.add(record);
         origins.sweep();
         if (plain.size() > declarations.size()
+                || hasRetiredValues(plain)
                 || (mayHaveMoreInside(stamp) && new Structure.Components(type).hasMore(plain, Structure.Nulls.COUNT)))
             origins.remember(record, new Origin(type, plain, null, null));
         return record;
+    }
+
+    boolean hasRetiredValues(List<?> plain) {
+        for (int at : retiredPositions) if (at < plain.size() && plain.get(at) != null) return true;
+        return false;
     }
 
     /** Spares most reads the search. It takes the {@link Origins#stamp} from before the components were read. */

@@ -4,14 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,26 +18,20 @@ import org.jspecify.annotations.Nullable;
  * One attempt's writes over what a newer program may have stored. They keep whatever this program's records have no place for.
  *
  * <ol>
- *   <li>An object that takes another's place gets the other's fields beyond those that its record has.
+ *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read.
  *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
  *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
- *       object, the field is written as it is given, and again, merged, when the body has returned.
+ *       object, the write keeps its place, and gets its merged value when that has come. Reads of the object wait for it.
  * </ol>
  */
 final class Rewrites implements Deferred {
     private final Transaction tx;
     private final Function<View, @Nullable RecordLayout> layouts;
 
-    /** The writes that wait for their old values. Guarded by the transaction, as its own writes are. */
-    private final Map<Target, Waiting> waiting = new LinkedHashMap<>();
+    /** For each field, what its latest write that had to wait has stored. Guarded by the transaction, as its own writes are. */
+    private final Map<Target, CompletableFuture<@Nullable Object>> waiting = new LinkedHashMap<>();
 
-    private record Target(Ref object, Slot slot) {}
-
-    /**
-     * @param stored null if it has nothing to keep
-     * @param written each in turn, since to remove one element and then add another is not to change one
-     */
-    private record Waiting(CompletableFuture<@Nullable Object> stored, List<@Nullable Object> written) {}
+    private record Target(long object, Slot slot) {}
 
     /** @param layouts gives an object's, or null if this program has none for its type */
     Rewrites(Transaction tx, Function<View, @Nullable RecordLayout> layouts) {
@@ -51,6 +42,13 @@ final class Rewrites implements Deferred {
     void set(Ref object, Field<?, ?> field, @Nullable Object value) {
         // This runs the application's code, which may wait for the loop, and the loop needs the monitor.
         Object written = field.slot.flatten(value);
+        if (object.isPending()) {
+            // It has to wait only if an untyped call gave the new object another's list.
+            CompletableFuture<@Nullable Object> stored = storedIn(object, field);
+            Object old = hasCome(stored) ? stored.join() : tx.await(stored);
+            field.slot.storePlain(field.slot.merge(old, written), new Writes(tx, object));
+            return;
+        }
         synchronized (tx) {
             setPlain(object, field, written);
         }
@@ -58,17 +56,26 @@ final class Rewrites implements Deferred {
 
     private void setPlain(Ref object, Field<?, ?> field, @Nullable Object written) {
         Slot slot = field.slot;
-        Waiting earlier = object.isPending() ? null : waiting.get(new Target(object, slot));
-        CompletableFuture<@Nullable Object> stored = earlier != null ? earlier.stored : storedIn(object, field);
-        if (earlier == null && stored.isDone() && !stored.isCompletedExceptionally()) {
+        CompletableFuture<@Nullable Object> earlier = waiting.get(new Target(object.id(), slot));
+        CompletableFuture<@Nullable Object> stored =
+                earlier == null || hasCome(earlier) ? storedIn(object, field) : earlier;
+        if (hasCome(stored)) {
             slot.storePlain(slot.merge(stored.join(), written), new Writes(tx, object));
             return;
         }
-        slot.storePlain(written, new Writes(tx, object));
+        Writes writes = new Writes(tx, tx.keep(object));
         // The body may go on to change an array that it has written.
-        waiting.computeIfAbsent(new Target(tx.keep(object), slot), target -> new Waiting(stored, new ArrayList<>()))
-                .written
-                .add(PlainValues.copyOf(written));
+        Object copy = PlainValues.copyOf(written);
+        CompletableFuture<@Nullable Object> merged = stored.<@Nullable Object>thenApply(old -> slot.merge(old, copy));
+        CompletableFuture<?> isSet =
+                tx.setLater(object, () -> slot.storePlain(written, writes), merged.thenApply(value -> () -> {
+                    if (value != copy) slot.storePlain(value, writes);
+                }));
+        waiting.put(new Target(object.id(), slot), isSet.<@Nullable Object>thenApply(done -> merged.join()));
+    }
+
+    private static boolean hasCome(CompletableFuture<?> value) {
+        return value.isDone() && !value.isCompletedExceptionally();
     }
 
     private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {
@@ -87,40 +94,16 @@ final class Rewrites implements Deferred {
                 .thenApply(handles -> slot.plainIn(object, index -> Lists.element(handles, index)));
     }
 
+    /** A refusal that the body has met in a read, and caught, is met again here. */
     @Override
     public CompletableFuture<?> flush() {
-        List<CompletableFuture<?>> merges = new ArrayList<>();
         synchronized (tx) {
-            for (Target target : List.copyOf(waiting.keySet())) merges.add(mergeSoon(target));
+            return CompletableFuture.allOf(waiting.values().toArray(CompletableFuture[]::new));
         }
-        return CompletableFuture.allOf(merges.toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<?> mergeSoon(Target target) {
-        Waiting writes = waiting.get(target);
-        if (writes == null) return completedFuture(target);
-        return writes.stored.thenAccept(stored -> {
-            synchronized (tx) {
-                if (waiting.get(target) != writes) return;
-                Object merged = stored;
-                for (Object written : writes.written) merged = target.slot.merge(merged, written);
-                // An earlier write may have brought more along than the last has.
-                if (stored != null || target.slot.hasMore(merged))
-                    target.slot.storePlain(merged, new Writes(tx, target.object));
-                // Only now, so that a refusal which the body catches is met again at its end.
-                waiting.remove(target);
-            }
-        });
-    }
-
-    /** The fields of an object that is to take another's place, or null at once if there is nothing to keep. */
-    CompletableFuture<@Nullable Draft> replacing(View read, Object value, Driftwood heap) {
-        if (!isWaitingFor(read.ref())) return over(read, value, heap);
-        return flush().thenCompose(merged -> tx.recall(read.ref()))
-                .<@Nullable Draft>thenCompose(old -> over(old, value, heap));
-    }
-
-    private CompletableFuture<@Nullable Draft> over(View old, Object value, Driftwood heap) {
+    /** The fields of an object that is to take another's place, or null at once if it inherits nothing. */
+    CompletableFuture<@Nullable Draft> replacing(View old, Object value) {
         RecordLayout layout = RecordLayout.of(value.getClass());
         RecordLayout oldLayout = layouts.apply(old);
         boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
@@ -129,8 +112,9 @@ final class Rewrites implements Deferred {
         if (oldLayout != layout)
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
+        if (ReadRecords.has(value)) return completedFuture(null);
 
-        Draft draft = layout.draftOver(old, value, heap);
+        Draft draft = layout.draftOver(old, value);
         CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
         for (Slot slot : layout.mergedSlots) {
             // This runs the application's code, so it does not wait to be run on the loop.
@@ -141,12 +125,6 @@ final class Rewrites implements Deferred {
             });
         }
         return merged;
-    }
-
-    private boolean isWaitingFor(Ref object) {
-        synchronized (tx) {
-            return waiting.keySet().stream().anyMatch(target -> target.object.equals(object));
-        }
     }
 
     /** A record's fields, as writes of a transaction. */

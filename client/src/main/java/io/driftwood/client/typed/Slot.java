@@ -101,7 +101,7 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
 
     /** Whether a newer program can store more in it than this one sees, so that a write must be merged with what it replaces. */
     boolean isMerged() {
-        return member.type().structure() != Structure.Plain.VALUE;
+        return member.type().structure().mayHaveMore();
     }
 
     // The rest of this group is only for a slot that is merged, and so holds a float or plain values.

@@ -1,14 +1,16 @@
 package io.driftwood.client.typed;
 
-import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +23,17 @@ import org.jspecify.annotations.Nullable;
  *   <li>A number that the writer has left as it read it keeps its digits.
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
- *   <li>What is written may have more of its own, from its {@link Origin}. That takes the place of what was stored.
+ *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
+ *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. It inherits nothing.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
  * </ol>
  */
 sealed interface Structure {
-    /** Whether an added component counts if it is null. It is worth keeping, since a string that is missing reads as empty, but not worth a refusal. */
+    /**
+     * Whether an added component counts if it is null. It is worth keeping, since a string that is missing reads as empty, but not worth
+     * refusing a change for. The same goes for the value of a retired component.
+     */
     enum Nulls {
         COUNT,
         IGNORE
@@ -36,8 +42,19 @@ sealed interface Structure {
     /** Whether it has anything that reading it and storing the result would lose. */
     boolean hasMore(@Nullable Object stored, Nulls nulls);
 
-    /** What this program would store for what it reads. */
-    Object asKnown(Object stored);
+    enum Sight {
+        /** What this program reads. */
+        KNOWN,
+        /** That, and whatever more there is. */
+        WHOLE
+    }
+
+    /** Something that is equal for two plain values if they look the same. */
+    Object look(Object plain, Sight sight);
+
+    default boolean mayHaveMore() {
+        return true;
+    }
 
     /** Only for a stored value that {@link #hasMore}. */
     Object mergeWithMore(Object stored, Object written);
@@ -49,16 +66,17 @@ sealed interface Structure {
                 : mergeWithMore(stored, written);
     }
 
-    private @Nullable Object asKnownOrNull(@Nullable Object stored) {
-        return stored == null ? null : asKnown(stored);
+    private @Nullable Object lookOrNull(@Nullable Object plain, Sight sight) {
+        return plain == null ? null : look(plain, sight);
     }
 
-    static Structure elements(Structure element) {
-        return element == Plain.VALUE ? Plain.VALUE : new Entries(element, null);
-    }
-
-    static Structure entries(Structure keys, Structure values) {
-        return keys == Plain.VALUE && values == Plain.VALUE ? Plain.VALUE : new Entries(keys, values);
+    /** For a value whose type is not known, or has no parts. An array has no equality of its own. */
+    private static Object lookOfAny(Object plain) {
+        if (plain instanceof byte[] bytes) return ByteBuffer.wrap(bytes);
+        if (!(plain instanceof List<?> list)) return plain;
+        List<@Nullable Object> looks = new ArrayList<>();
+        for (Object each : list) looks.add(each == null ? null : lookOfAny(each));
+        return looks;
     }
 
     static WrongTypeException wouldLose(String what) {
@@ -76,8 +94,13 @@ sealed interface Structure {
         }
 
         @Override
-        public Object asKnown(Object stored) {
-            return stored;
+        public boolean mayHaveMore() {
+            return false;
+        }
+
+        @Override
+        public Object look(Object plain, Sight sight) {
+            return lookOfAny(plain);
         }
 
         @Override
@@ -89,17 +112,17 @@ sealed interface Structure {
     record Rounded(UnaryOperator<Object> round) implements Structure {
         @Override
         public boolean hasMore(@Nullable Object stored, Nulls nulls) {
-            return stored != null && !asKnown(stored).equals(stored);
+            return stored != null && !round.apply(stored).equals(stored);
         }
 
         @Override
-        public Object asKnown(Object stored) {
-            return round.apply(stored);
+        public Object look(Object plain, Sight sight) {
+            return sight == Sight.KNOWN ? round.apply(plain) : plain;
         }
 
         @Override
         public Object mergeWithMore(Object stored, Object written) {
-            return asKnown(stored).equals(written) ? stored : written;
+            return round.apply(stored).equals(written) ? stored : written;
         }
     }
 
@@ -114,6 +137,7 @@ sealed interface Structure {
                 int at = member.position();
                 if (at < components.size() && member.type().structure().hasMore(components.get(at), nulls)) return true;
             }
+            if (nulls == Nulls.COUNT && shape.hasRetiredValues(components)) return true;
             return unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
         }
 
@@ -123,29 +147,37 @@ sealed interface Structure {
         }
 
         @Override
-        public Object asKnown(Object stored) {
+        public Object look(Object plain, Sight sight) {
             RecordShape shape = RecordShape.of(type);
-            List<?> components = (List<?>) stored;
-            @Nullable Object[] known = new Object[shape.declarations.size()];
-            for (RecordShape.Member member : shape.members) {
-                int at = member.position();
-                known[at] = at < components.size()
-                        ? member.type().structure().asKnownOrNull(components.get(at))
-                        : member.type().flatten(member.inOlderValue(), 0);
-            }
-            return Arrays.asList(known);
+            List<?> components = (List<?>) plain;
+            List<@Nullable Object> looks = new ArrayList<>();
+            for (RecordShape.Member member : shape.members)
+                looks.add(member.type().structure().lookOrNull(member.plainIn(components), sight));
+            if (sight == Sight.KNOWN) return looks;
+            List<@Nullable Object> rest = new ArrayList<>();
+            for (int at : shape.retiredPositions) rest.add(at < components.size() ? components.get(at) : null);
+            rest.addAll(unknownIn(components));
+            return List.of(looks, lookOfAny(rest));
         }
 
         @Override
         public Object mergeWithMore(Object stored, Object written) {
-            List<?> components = (List<?>) stored;
-            List<@Nullable Object> merged = new ArrayList<>((List<?>) written);
-            for (RecordShape.Member member : RecordShape.of(type).members) {
+            if (written instanceof Flattened record && record.wasRead()) return written;
+            boolean keepsRetired = RecordShape.of(type).hasRetiredValues((List<?>) stored)
+                    && look(stored, Sight.KNOWN).equals(look(written, Sight.KNOWN));
+            return over((List<?>) stored, (List<?>) written, keepsRetired);
+        }
+
+        List<?> over(List<?> stored, List<?> written, boolean keepsRetired) {
+            RecordShape shape = RecordShape.of(type);
+            List<@Nullable Object> merged = new ArrayList<>(written);
+            for (RecordShape.Member member : shape.members) {
                 int at = member.position();
-                if (at < components.size())
-                    merged.set(at, member.type().structure().merge(components.get(at), merged.get(at)));
+                if (at < stored.size()) merged.set(at, member.type().structure().merge(stored.get(at), merged.get(at)));
             }
-            merged.addAll(components.subList(Math.min(merged.size(), components.size()), components.size()));
+            for (int at : shape.retiredPositions)
+                if (keepsRetired && at < stored.size()) merged.set(at, stored.get(at));
+            merged.addAll(unknownIn(stored));
             return merged;
         }
     }
@@ -165,10 +197,10 @@ sealed interface Structure {
         }
 
         @Override
-        public Object asKnown(Object stored) {
-            List<?> pair = (List<?>) stored;
+        public Object look(Object plain, Sight sight) {
+            List<?> pair = (List<?>) plain;
             Components components = componentsOf(pair);
-            return components == null ? stored : List.of(pair.get(0), components.asKnown(pair.get(1)));
+            return components == null ? lookOfAny(plain) : List.of(pair.get(0), components.look(pair.get(1), sight));
         }
 
         @Override
@@ -188,7 +220,12 @@ sealed interface Structure {
      *
      * @param values null for a list or a set
      */
-    record Entries(Structure keys, @Nullable Structure values) implements Structure {
+    record Entries(Structure keys, @Nullable Structure values, boolean isList) implements Structure {
+        @Override
+        public boolean mayHaveMore() {
+            return keys.mayHaveMore() || (values != null && values.mayHaveMore());
+        }
+
         private int width() {
             return values == null ? 1 : 2;
         }
@@ -199,112 +236,98 @@ sealed interface Structure {
 
         @Override
         public boolean hasMore(@Nullable Object stored, Nulls nulls) {
-            if (!(stored instanceof List<?> all)) return false;
+            if (!mayHaveMore() || !(stored instanceof List<?> all)) return false;
             for (int i = 0; i < all.size(); i++) if (at(i).hasMore(all.get(i), nulls)) return true;
             return false;
         }
 
         @Override
-        public Object asKnown(Object stored) {
-            List<@Nullable Object> known = new ArrayList<>();
-            for (Object each : (List<?>) stored) known.add(at(known.size()).asKnownOrNull(each));
-            return known;
+        public Object look(Object plain, Sight sight) {
+            Collection<Object> looks = isList ? new ArrayList<>() : new HashSet<>();
+            for (List<?> entry : entriesOf(plain)) looks.add(lookOfEntry(entry, sight));
+            return looks;
+        }
+
+        private Object lookOfEntry(List<?> entry, Sight sight) {
+            List<@Nullable Object> looks = new ArrayList<>();
+            for (Object part : entry) looks.add(at(looks.size()).lookOrNull(part, sight));
+            return looks;
+        }
+
+        private List<List<?>> entriesOf(Object plain) {
+            List<?> all = (List<?>) plain;
+            List<List<?>> entries = new ArrayList<>();
+            for (int i = 0; i < all.size(); i += width()) entries.add(all.subList(i, i + width()));
+            return entries;
+        }
+
+        private IntFunction<@Nullable Object> keysOf(List<List<?>> entries, Sight sight) {
+            List<@Nullable Object> looks = new ArrayList<>();
+            for (List<?> entry : entries) looks.add(keys.lookOrNull(entry.get(0), sight));
+            return looks::get;
         }
 
         @Override
         public Object mergeWithMore(Object stored, Object written) {
-            List<?> old = (List<?>) stored;
-            Map<Likeness, Lookalikes> byKey = new LinkedHashMap<>();
-            for (int i = 0; i < old.size(); i += width())
-                byKey.computeIfAbsent(lookOf(old.get(i)), key -> new Lookalikes())
-                        .entries
-                        .add(i);
-            List<@Nullable Object> merged = new ArrayList<>((List<?>) written);
-            // One that was written whole is the very entry that it equals, and not the first that looks like it.
-            List<Integer> others = new ArrayList<>();
-            for (int i = 0; i < merged.size(); i += width()) {
-                Object key = merged.get(i);
-                Lookalikes same = keys.hasMore(key, Nulls.COUNT) ? byKey.get(lookOf(key)) : null;
-                if (same != null && same.bringForward(old, Likeness.of(key))) mergeNext(old, same, merged, i);
-                else others.add(i);
+            List<List<?>> old = entriesOf(stored);
+            List<List<?>> next = entriesOf(written);
+            IntFunction<@Nullable Object> oldKeys = keysOf(old, Sight.KNOWN);
+            IntFunction<@Nullable Object> nextKeys = keysOf(next, Sight.KNOWN);
+            IntPredicate wasRead = entry -> Flattened.holdsRead(next.get(entry).get(0));
+            Matching matching = new Matching(old.size(), next.size());
+            // One that was read is the very entry that it equals. Failing that it comes last, as it has least need of
+            // one.
+            BitSet certain = matching.pair(keysOf(old, Sight.WHOLE), keysOf(next, Sight.WHOLE), wasRead);
+            matching.pair(oldKeys, nextKeys, wasRead.negate());
+            matching.pair(oldKeys, nextKeys, entry -> true);
+
+            List<@Nullable Object> merged = new ArrayList<>();
+            for (int entry = 0; entry < next.size(); entry++) {
+                int source = matching.sourceOf(entry);
+                for (int part = 0; part < width(); part++) {
+                    Object was = source == Matching.NEW ? null : old.get(source).get(part);
+                    merged.add(at(part).merge(was, next.get(entry).get(part)));
+                }
             }
-            boolean hasNew = false;
-            for (int i : others) {
-                Lookalikes same = byKey.get(lookOf(merged.get(i)));
-                if (same == null || same.kept == same.entries.size()) hasNew = true;
-                else mergeNext(old, same, merged, i);
+            // A set or a map shows the writer only one of those that look alike, so it has not chosen among them.
+            Map<@Nullable Object, List<Integer>> lookalikes = new LinkedHashMap<>();
+            for (int entry = 0; entry < old.size(); entry++)
+                if (!isList || !certain.get(entry))
+                    lookalikes
+                            .computeIfAbsent(oldKeys.apply(entry), key -> new ArrayList<>())
+                            .add(entry);
+            for (List<Integer> same : lookalikes.values()) {
+                List<List<?>> left = same.stream()
+                        .filter(entry -> !matching.isTaken(entry))
+                        .<List<?>>map(old::get)
+                        .toList();
+                if (!left.isEmpty()
+                        && !mayGo(same.stream().<List<?>>map(old::get).toList(), left.size(), matching.hasNew()))
+                    left.forEach(merged::addAll);
             }
-            for (Lookalikes same : byKey.values()) checkWhatGoes(old, same, hasNew);
             return merged;
         }
 
-        private Likeness lookOf(@Nullable Object key) {
-            return Likeness.of(keys.asKnownOrNull(key));
-        }
-
-        private void mergeNext(List<?> old, Lookalikes same, List<@Nullable Object> merged, int entry) {
-            int was = same.entries.get(same.kept++);
-            for (int part = 0; part < width(); part++)
-                merged.set(entry + part, at(part).merge(old.get(was + part), merged.get(entry + part)));
-        }
-
-        private void checkWhatGoes(List<?> old, Lookalikes same, boolean hasNew) {
-            if (same.kept == same.entries.size()) return;
-            if (hasNew && same.entries.stream().anyMatch(entry -> hasMoreAt(old, entry)))
+        /** For so many of these lookalikes, which were not written again. False if they are to stay all the same. */
+        private boolean mayGo(List<List<?>> same, int count, boolean hasNew) {
+            if (hasNew && same.stream().anyMatch(this::hasMoreThanDigits))
                 throw wouldLose("an element that was changed or replaced has more than this program knows of");
-            if (same.kept == 0) return;
-            long kinds = same.entries.stream()
-                    .map(entry -> Likeness.of(old.subList(entry, entry + width())))
-                    .distinct()
-                    .count();
-            boolean hasMore =
-                    same.entries.stream().anyMatch(entry -> hasMore(old.subList(entry, entry + width()), Nulls.IGNORE));
-            if (kinds > 1 && (hasMore || values != null))
-                throw wouldLose("some of its elements differ only in what this program does not know of");
-        }
-
-        /** The stored entries whose keys look the same to the writer, and how many of them it has written again. */
-        private static final class Lookalikes {
-            final List<Integer> entries = new ArrayList<>();
-            int kept;
-
-            /** Makes the entry with this very key the next to be kept, if one is left. */
-            boolean bringForward(List<?> stored, Likeness key) {
-                for (int i = kept; i < entries.size(); i++) {
-                    if (!Likeness.of(stored.get(entries.get(i))).equals(key)) continue;
-                    Collections.rotate(entries.subList(kept, i + 1), 1);
-                    return true;
-                }
+            if (count == same.size()) return true;
+            if (same.stream()
+                            .map(entry -> lookOfEntry(entry, Sight.WHOLE))
+                            .distinct()
+                            .count()
+                    == 1) return true;
+            if (!isList && values == null && same.stream().noneMatch(entry -> hasMore(entry, Nulls.IGNORE)))
                 return false;
-            }
+            throw wouldLose("some of its elements differ only in what this program does not know of");
         }
 
         /** A number that is replaced as a whole loses nothing, since the writer has given another. */
-        private boolean hasMoreAt(List<?> stored, int entry) {
+        private boolean hasMoreThanDigits(List<?> entry) {
             for (int part = 0; part < width(); part++)
-                if (!(at(part) instanceof Rounded) && at(part).hasMore(stored.get(entry + part), Nulls.IGNORE))
-                    return true;
+                if (!(at(part) instanceof Rounded) && at(part).hasMore(entry.get(part), Nulls.IGNORE)) return true;
             return false;
-        }
-    }
-
-    /** A plain value as the key of a table. Its arrays have no equality of their own, and the handle of a new object has no hash. */
-    record Likeness(ByteBuffer bytes, List<Ref> refs) {
-        static Likeness of(@Nullable Object plain) {
-            List<Ref> refs = new ArrayList<>();
-            return new Likeness(ByteBuffer.wrap(PlainValues.encode(plain, refs)), refs);
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Likeness that && bytes.equals(that.bytes) && refs.equals(that.refs);
-        }
-
-        @Override
-        public int hashCode() {
-            int hash = bytes.hashCode();
-            for (Ref ref : refs) hash = 31 * hash + (ref.isPending() ? 0 : ref.hashCode());
-            return hash;
         }
     }
 }

@@ -147,9 +147,7 @@ public final class TypedTransaction implements Context {
     }
 
     private CompletableFuture<Draft> replacing(View old, Object value) {
-        return rewrites()
-                .replacing(old, value, schema.heap())
-                .thenApply(merged -> merged != null ? merged : schema.encode(value));
+        return rewrites().replacing(old, value).thenApply(merged -> merged != null ? merged : schema.encode(value));
     }
 
     private Rewrites rewrites() {

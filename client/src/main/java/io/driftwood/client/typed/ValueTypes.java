@@ -201,7 +201,7 @@ final class ValueTypes {
                 name + "<" + element.declaration() + ">",
                 collect.apply(List.of()),
                 element.leadsTo(),
-                Structure.elements(element.structure()),
+                new Structure.Entries(element.structure(), null, name.equals("List")),
                 (value, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     for (Object each : (Collection<?>) value) plain.add(element.flatten(each, depth + 1));
@@ -221,7 +221,7 @@ final class ValueTypes {
                 Collections.emptyMap(),
                 Stream.concat(keys.leadsTo().stream(), values.leadsTo().stream())
                         .toList(),
-                Structure.entries(keys.structure(), values.structure()),
+                new Structure.Entries(keys.structure(), values.structure(), false),
                 (map, depth) -> {
                     List<@Nullable Object> plain = new ArrayList<>();
                     ((Map<?, ?>) map).forEach((key, value) -> {

@@ -1,0 +1,40 @@
+package io.driftwood.client.typed;
+
+import java.util.AbstractList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The plain value of a nested record that is being written. It knows its record, since one that was read inherits nothing. */
+final class Flattened extends AbstractList<@Nullable Object> {
+    private final Object record;
+    private final List<?> components;
+
+    Flattened(Object record, List<?> components) {
+        this.record = record;
+        this.components = components;
+    }
+
+    boolean wasRead() {
+        return ReadRecords.has(record);
+    }
+
+    /** Whether a plain value is, or holds, a record that was read. */
+    static boolean holdsRead(@Nullable Object plain) {
+        if (plain instanceof Flattened nested && nested.wasRead()) return true;
+        return plain instanceof List<?> list && list.stream().anyMatch(Flattened::holdsRead);
+    }
+
+    Flattened with(List<?> others) {
+        return new Flattened(record, others);
+    }
+
+    @Override
+    public @Nullable Object get(int position) {
+        return components.get(position);
+    }
+
+    @Override
+    public int size() {
+        return components.size();
+    }
+}

@@ -1,0 +1,57 @@
+package io.driftwood.client.typed;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Which stored entry of a collection each written one is taken for. No stored entry is taken twice. */
+final class Matching {
+    static final int NEW = -1;
+
+    private final int storedCount;
+    private final int[] sources;
+    private final BitSet taken = new BitSet();
+
+    Matching(int storedCount, int writtenCount) {
+        this.storedCount = storedCount;
+        sources = new int[writtenCount];
+        Arrays.fill(sources, NEW);
+    }
+
+    /** Pairs some of the written entries that are left, in order, with stored ones that look the same. Returns those that it took. */
+    BitSet pair(IntFunction<@Nullable Object> stored, IntFunction<@Nullable Object> written, IntPredicate takesPart) {
+        Map<@Nullable Object, Queue<Integer>> left = new HashMap<>();
+        for (int entry = 0; entry < storedCount; entry++)
+            if (!isTaken(entry))
+                left.computeIfAbsent(stored.apply(entry), look -> new ArrayDeque<>())
+                        .add(entry);
+        BitSet paired = new BitSet();
+        for (int entry = 0; entry < sources.length; entry++) {
+            Queue<Integer> same =
+                    sources[entry] == NEW && takesPart.test(entry) ? left.get(written.apply(entry)) : null;
+            if (same == null || same.isEmpty()) continue;
+            sources[entry] = same.remove();
+            paired.set(sources[entry]);
+        }
+        taken.or(paired);
+        return paired;
+    }
+
+    int sourceOf(int written) {
+        return sources[written];
+    }
+
+    boolean isTaken(int stored) {
+        return taken.get(stored);
+    }
+
+    boolean hasNew() {
+        return taken.cardinality() < sources.length;
+    }
+}
