@@ -77,7 +77,8 @@ public final class AsyncScope {
         ClientCall call = call();
         Batch batch = new Batch(call, place);
         if (place.neighbour != null) call.mayLeaveNeighbour();
-        return batch.send(batch.create(batch.declare(), fields));
+        Ref made = batch.allocate(fields);
+        return batch.send(call.expect((self, in) -> self.resultOn(made)));
     }
 
     public CompletableFuture<Void> grow(Ref object, int refs, int longs, int blobs) {
@@ -302,8 +303,20 @@ public final class AsyncScope {
 
     <T> CompletableFuture<Optional<T>> receive(
             Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
-        return new ReceiveCall.Acknowledging<>(owner.forChannels(), readRest)
-                .start(channel, LeaseTerms.untimed(channel.id), Options.nanos(timeout), timeoutNs());
+        return plainReceive(readRest).start(channel, Options.nanos(timeout));
+    }
+
+    <T> PlainReceive<T> plainReceive(Function<Message, CompletableFuture<T>> readRest) {
+        return new PlainReceive<>(owner.forChannels(), timeoutNs(), readRest);
+    }
+
+    /** For the typed layer: a {@link #read} of a part of a message. It ends a receive, so it is never refused for an overload. */
+    public CompletableFuture<View> readPart(Ref part, ReadPath path) {
+        engine.checkOwns(part);
+        PathRead read = new PathRead(owner.forNext(), part, PathRead.ITSELF, path, engine.deadline(timeoutNs()));
+        read.continuesWork = true;
+        read.start();
+        return read;
     }
 
     public CompletableFuture<Optional<LeasedMessage<Message>>> lease(
@@ -350,7 +363,7 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Ref> redeem(byte[] ticket) {
-        return TicketCalls.redeem(call(), ticket);
+        return TicketCalls.redeem(owner.forNext(), timeoutNs(), ticket);
     }
 
     /**

@@ -11,12 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt's reads from the cluster, each of which adds to its readings until it has ended. Its {@link Transaction}'s monitor guards it. */
+/** An attempt's reads from the cluster, each of which adds to its readings until it has ended. Its monitor guards the whole attempt. */
 final class AttemptReads extends Readings<View> {
     private static final String LEADER_CHANGED =
             "the shard changed its leader during a read that outlasted its transaction";
 
-    private final Object monitor;
     private final HandleOwner owner;
     private final LongSupplier dueNs;
 
@@ -25,11 +24,14 @@ final class AttemptReads extends Readings<View> {
 
     boolean hasEnded;
 
-    AttemptReads(Object monitor, HandleOwner owner, LongSupplier dueNs, boolean allowsStale) {
-        this.monitor = monitor;
+    AttemptReads(HandleOwner owner, LongSupplier dueNs, boolean allowsStale) {
         this.owner = owner;
         this.dueNs = dueNs;
         this.allowsStale = allowsStale;
+    }
+
+    void checkRunning() {
+        if (hasEnded) throw new ClosedException("a transaction was used after its body had ended", false);
     }
 
     CompletableFuture<View> read(Ref object, ReadPath path) {
@@ -131,7 +133,7 @@ final class AttemptReads extends Readings<View> {
 
         /** Returns the leader that has to be confirmed before the read can be believed, if there is one. */
         private @Nullable ShardTerm noteUnlessEnded(@Nullable View tree) {
-            synchronized (monitor) {
+            synchronized (AttemptReads.this) {
                 // X11. The body has not waited for this read, so nothing will validate it.
                 if (hasEnded) return unconfirmed;
                 if (unconfirmed != null) noteUnconfirmed(unconfirmed);

@@ -56,11 +56,6 @@ public final class Batch {
 
     /** Makes an object that was {@link #declare declared}, and returns the same handle. */
     public Ref allocate(Ref declared, Draft fields) {
-        create(declared, fields);
-        return declared;
-    }
-
-    Result<Ref> create(Ref declared, Draft fields) {
         if (declared.id != Refs.NULL) throw new BadArgumentException("the handle has been allocated already");
         if (declared.owner.engine != call.owner.engine)
             throw new BadArgumentException("the handle was declared by another scope's batch");
@@ -68,12 +63,13 @@ public final class Batch {
         if (created.isEmpty()) created = new ArrayList<>();
         declared.id = Refs.name(created.size());
         created.add(declared);
-        return end((self, in) -> {
+        end((self, in) -> {
             ProgramProtocol program = self.owner.engine.program;
             declared.id = in.i64();
             program.hold(declared.owner.rootSet, declared.id);
             return declared;
         });
+        return declared;
     }
 
     private Draft withParts(Draft fields) {

@@ -46,10 +46,15 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
 
     @Override
     public void overdue(String why) {
+        overdue(why, () -> {});
+    }
+
+    /** @param onAsked runs when the caller asks for the outcome */
+    void overdue(String why, Runnable onAsked) {
         if (isSettled) return;
         waiting = new CallFuture<>();
         // Another thread may have cancelled, even at this very moment, and then nobody would have the second future.
-        if (!settle(null, new OutcomeUnknownException("the call may yet take effect, but " + why, waiting)))
+        if (!settle(null, new OutcomeUnknownException("the call may yet take effect, but " + why, waiting, onAsked)))
             waiting = this;
     }
 
@@ -77,6 +82,11 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     @Override
     public boolean hasGivenUp() {
         return waiting.isSettled || waiting.isDone();
+    }
+
+    /** On the loop: the future that its outcome is to go to. */
+    final CallFuture<T> ofOutcome() {
+        return waiting;
     }
 
     /** As {@link #thenApply}, but a failure is {@link #passedOn}. */

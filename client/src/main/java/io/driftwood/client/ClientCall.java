@@ -22,6 +22,12 @@ class ClientCall extends Request implements Runnable {
     /** Of the results. */
     final HandleOwner owner;
 
+    /** Null unless its results may reach the caller only after its scope has closed. */
+    private @Nullable ResultHandles handles;
+
+    /** What holds them meanwhile. Null until one has a reference. */
+    private @Nullable HandleOwner holder;
+
     private final long timeoutNs;
     private long dueNs;
     private boolean isDueFixed;
@@ -173,8 +179,16 @@ class ClientCall extends Request implements Runnable {
 
     @Override
     protected void onReply(Reader in) {
+        if (under != null && writes()) {
+            under.mayHaveWritten = true;
+            if (handles == null) handles = under.handles;
+        }
+        if (handles == null && writes() && owner.isClosed() && promise != null && !promise.hasGivenUp()) {
+            handles = new ResultHandles(owner);
+            handles.handOver();
+        }
         for (Result<?> result = firstResult; result != null; result = result.next) result.decode(in);
-        if (under != null && writes()) under.mayHaveWritten = true;
+        if (handles != null && holder != null) handles.add(holder);
         answered = true;
         owner.answered();
         if (lastResult != null) lastResult.keepPromise();
@@ -191,21 +205,39 @@ class ClientCall extends Request implements Runnable {
 
     @Override
     protected void onOverdue(String why) {
-        if (promise != null) promise.overdue(why);
+        if (promise == null || handles != null || promise.hasGivenUp()) return;
+        handles = new ResultHandles(owner);
+        handles.becomeLate();
+        promise.overdue(why, handles::handOver);
+    }
+
+    private HandleOwner holder() {
+        if (handles == null) return owner;
+        if (holder == null) holder = HandleOwner.scoped(owner.engine);
+        return holder;
+    }
+
+    /** A handle for the call's result, on an object that the reply names. */
+    final Ref resultOn(long id) {
+        owner.engine.program.hold(holder().rootSet, id);
+        return holder().handle(id);
+    }
+
+    /** The result of a call that only allocates. */
+    final Ref resultOn(Ref declared) {
+        return handles == null ? declared : resultOn(declared.id);
     }
 
     final @Nullable Ref readRef(Reader in) {
         long id = in.i64();
-        if (id == Refs.NULL) return null;
-        owner.engine.program.hold(owner.rootSet, id);
-        return owner.handle(id);
+        return id == Refs.NULL ? null : resultOn(id);
     }
 
     final View readView(long id, Reader in) {
         int at = in.position();
         byte[] image = Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
-        owner.engine.program.hold(owner.rootSet, id);
-        owner.engine.program.holdEdges(owner.rootSet, image, 0);
-        return new View(owner, id, shardOr(Refs.shard(id)), image, 0, ReadPath.NONE);
+        owner.engine.program.hold(holder().rootSet, id);
+        owner.engine.program.holdEdges(holder().rootSet, image, 0);
+        return new View(holder(), id, shardOr(Refs.shard(id)), image, 0, ReadPath.NONE);
     }
 }

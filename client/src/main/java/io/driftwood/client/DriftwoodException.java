@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** Any failure of a call. Only one that {@link #mayHaveTakenEffect} leaves the state of the heap in doubt. */
 public class DriftwoodException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -21,7 +23,7 @@ public class DriftwoodException extends RuntimeException {
         return this;
     }
 
-    /** True of an unknown outcome, of a call that was partly done, of a message that was taken and cannot be read, and of a write that was on its way when the program expired or closed. */
+    /** True of an unknown outcome, of a call that was partly done, and of a write that was on its way when the program expired or closed. */
     public final boolean mayHaveTakenEffect() {
         return mayHaveTakenEffect;
     }
@@ -29,5 +31,9 @@ public class DriftwoodException extends RuntimeException {
     /** Whether a call failed for want of a cluster or a program to make it, and not for anything that it read. */
     final boolean saysNothingOfTheData() {
         return this instanceof RefusedException || this instanceof ExpiredException || this instanceof ClosedException;
+    }
+
+    static boolean isFailureOfACall(@Nullable Throwable thrown) {
+        return thrown instanceof DriftwoodException ours && ours.saysNothingOfTheData();
     }
 }

@@ -19,9 +19,11 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class Engine implements Actor {
     final Engine first;
     /** Those of all the program's loops. */
     final Rota<Engine> all;
+
+    /** By ticket: the redeems under way, and when each is over. The program's loops share the first's. */
+    final Map<Long, CompletableFuture<Void>> redeems = new ConcurrentHashMap<>();
 
     private final int index;
     private final Mailbox mailbox;
@@ -225,8 +230,12 @@ final class Engine implements Actor {
         post(() -> program.release(rootSet));
     }
 
+    boolean releasesDropped() {
+        return ownLoop != null;
+    }
+
     void releaseWhenDropped(HandleOwner owner) {
-        if (ownLoop != null) droppedHandles.keepFor(owner, owner.rootSet);
+        if (releasesDropped()) droppedHandles.keepFor(owner, owner.rootSet);
     }
 
     void keepFor(Object holder, Object kept) {

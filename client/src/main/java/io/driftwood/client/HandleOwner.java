@@ -226,7 +226,7 @@ final class HandleOwner {
     /** From now on the attempt's handles last as long as this owner's. */
     synchronized void adopt(HandleOwner attempt) {
         if (automatic) {
-            engine.releaseWhenDropped(attempt);
+            attempt.keepUntilDropped();
         } else if (isClosed()) {
             attempt.close();
         } else {
@@ -234,6 +234,18 @@ final class HandleOwner {
             attempt.nextAdopted = firstAdopted;
             firstAdopted = attempt;
         }
+    }
+
+    /** The same, but if this scope has closed, they last as those of the automatic scope do. */
+    synchronized void adoptResult(HandleOwner holder) {
+        if (isClosed() && engine.releasesDropped()) holder.keepUntilDropped();
+        else adopt(holder);
+    }
+
+    /** For one that no call will add to. It may still be adopted. */
+    void keepUntilDropped() {
+        closeOnFirstLoop();
+        engine.releaseWhenDropped(this);
     }
 
     void fail() {

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.channels.HeldMessage;
+import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** What was received from a channel. Its references belong to the scope that received it. */
 public final class Message {
     private final View body;
-    private final int attempt;
+    final Access.Acknowledge lease;
 
     Message(HandleOwner owner, HeldMessage held) {
         body = new View(owner, Refs.NULL, 0, held.image(), 0, ReadPath.NONE);
-        attempt = held.acknowledgement().attempt();
+        lease = held.acknowledgement();
     }
 
     /**
@@ -22,12 +23,12 @@ public final class Message {
      * never have seen it, as when a receive was cancelled. A message that is no repeat has been given to nobody else.
      */
     public boolean isRepeat() {
-        return attempt != 1;
+        return attempt() != 1;
     }
 
     /** How often it has been leased, this time included. One that keeps coming back may be best put aside. */
     public int attempt() {
-        return attempt;
+        return lease.attempt();
     }
 
     /** All its fields, if it was sent as a {@link Draft}. It has no handle of its own. */

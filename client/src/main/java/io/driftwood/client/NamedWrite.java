@@ -15,10 +15,14 @@ final class NamedWrite {
     /** Whether a batch of its own has written, or it has begun a transaction. */
     volatile boolean mayHaveWritten;
 
+    /** What its writes have returned. The check after them can outlast the call. */
+    final ResultHandles handles;
+
     private final RootChecks checks;
 
     NamedWrite(HandleOwner owner, NamedRoot root) {
         this.root = root;
+        handles = new ResultHandles(owner);
         checks = new RootChecks(owner, root.alone);
         promisedThrough = owner.engine.program.delegations.promisedThrough(root.delegation);
     }
@@ -29,6 +33,22 @@ final class NamedWrite {
 
     /** What the caller is to be told, now that the call has ended so. */
     <T extends @Nullable Object> CompletableFuture<T> ended(
+            @Nullable T value, @Nullable Throwable wrapped, long deadlineNs) {
+        CompletableFuture<T> told = new CompletableFuture<>();
+        var unused = this.<T>confirmed(value, wrapped, deadlineNs)
+                .handle((result, failure) -> {
+                    if (failure instanceof OutcomeUnknownException unknown) {
+                        handles.becomeLate();
+                        return told.completeExceptionally(unknown.whenAsked(handles::handOver));
+                    }
+                    handles.handOver();
+                    return failure == null ? told.complete(result) : told.completeExceptionally(failure);
+                })
+                .exceptionally(told::completeExceptionally);
+        return told;
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> confirmed(
             @Nullable T value, @Nullable Throwable wrapped, long deadlineNs) {
         Throwable failure = wrapped instanceof CompletionException ? wrapped.getCause() : wrapped;
         if (failure == null && mayHaveWritten) return checks.confirm(value, deadlineNs);

@@ -38,6 +38,9 @@ class PathRead extends CallFuture<View> {
 
     private @Nullable View root;
 
+    /** A1: whether it is a step of a call that has been let in already. */
+    boolean continuesWork;
+
     /** How many of the objects that it has read are mutable. */
     int mutableObjects;
     /** The one that the start's own fields came in. */
@@ -108,7 +111,7 @@ class PathRead extends CallFuture<View> {
         if (!countObject()) return;
         unanswered++;
         stretch.setFlags();
-        if (stretch == first) owner.submitFirst(stretch, deadlineNs);
+        if (stretch == first && !continuesWork) owner.submitFirst(stretch, deadlineNs);
         else program.submit(stretch, deadlineNs);
     }
 

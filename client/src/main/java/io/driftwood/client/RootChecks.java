@@ -7,7 +7,6 @@ import io.driftwood.client.internal.rpc.RootDelegations;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,12 +76,11 @@ final class RootChecks {
 
     /** The same, once a write whose outcome is unknown turns out to have run. */
     OutcomeUnknownException confirmLater(OutcomeUnknownException unknown) {
-        CompletableFuture<?> outcome = unknown.outcome().thenCompose(value -> {
+        return unknown.withOutcome(written -> written.thenCompose(value -> {
             CallFuture<Object> late = new CallFuture<>();
             askUntilAnswered(engine.deadline(PERIOD_NS), () -> {}, failure -> settle(late, value, failure));
             return late;
-        });
-        return new OutcomeUnknownException(String.valueOf(unknown.getMessage()), outcome);
+        }));
     }
 
     private void askUntilAnswered(long deadlineNs, Runnable onRefusal, Consumer<@Nullable Throwable> then) {

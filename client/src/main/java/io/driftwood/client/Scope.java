@@ -111,6 +111,9 @@ public final class Scope implements AutoCloseable {
             CompletableFuture<T> told = call.ended(null, failure, engine.deadline(async.timeoutNs()));
             Throwable verdict = engine.await(told.handle((none, thrown) -> thrown));
             throw verdict != failure && verdict instanceof DriftwoodException ours ? ours.inThisThread() : failure;
+        } catch (Error broken) {
+            call.handles.handOver();
+            throw broken;
         }
         return engine.await(call.ended(value, null, engine.deadline(async.timeoutNs())));
     }
@@ -324,6 +327,14 @@ public final class Scope implements AutoCloseable {
             throws InterruptedException {
         if (Thread.interrupted()) throw new InterruptedException();
         return ReceiveCall.await(engine, blocking().receive(channel, timeout, readRest));
+    }
+
+    /** For the typed layer: the same, with a last step on the caller's thread. The message counts as received once that has returned. */
+    public <W, T> Optional<T> receive(
+            Ref channel, Duration timeout, Function<Message, CompletableFuture<W>> readRest, Function<W, T> decode)
+            throws InterruptedException {
+        if (Thread.interrupted()) throw new InterruptedException();
+        return blocking().plainReceive(readRest).run(channel, Options.nanos(timeout), decode);
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +36,15 @@ public final class Transaction {
     private final HandleOwner owner;
     private final Engine engine;
     private final TransactionLeases leases;
-    /** Once the attempt has ended, its runner may look at them. */
+    /**
+     * Their monitor guards the whole attempt. The loop needs it to answer a read, so it is not this object's, which a body may hold. Once
+     * the attempt has ended, its runner may look at them.
+     */
     final AttemptReads readings;
 
     private final WriteSet writes = new WriteSet();
     private final Workspace workspace;
+    private final OwnReads reads;
 
     private Map<Object, Deferred> deferred = Map.of();
     private List<Delegation> dependsOn = List.of();
@@ -58,7 +63,8 @@ public final class Transaction {
         this.engine = owner.engine;
         this.leases = leases;
         workspace = new Workspace(owner);
-        readings = new AttemptReads(this, owner, leases::deadlineNs, allowsStale);
+        readings = new AttemptReads(owner, leases::deadlineNs, allowsStale);
+        reads = new OwnReads(owner, readings, writes, workspace);
     }
 
     public View read(Ref object) {
@@ -71,26 +77,18 @@ public final class Transaction {
     }
 
     /** For reads that should overlap, and for the body of an asynchronous transaction. */
-    public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
-        checkRunning();
-        if (writes.all.isEmpty() && !isNew(object)) return readings.read(object, path);
-        return readAsync(soFar(Integer.MAX_VALUE, workspace.created), object, path);
+    public CompletableFuture<View> readAsync(Ref object, ReadPath path) {
+        return reads.readAsync(object, path);
     }
 
     /** A {@link #readAsync} that shows the changes made so far and none that come later, for what reads as it is consumed. */
-    public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
-        checkRunning();
-
-        ChangesSoFar soFar = soFar(writes.all.size(), workspace.snapshot());
-        return (object, path) -> readAsync(soFar, object, path);
+    public BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
+        return reads.readerAsOfNow();
     }
 
     /** The same for one object alone. It asks nothing of the cluster if the object is mutable, and this attempt has read it. */
-    public synchronized CompletableFuture<View> recall(Ref object) {
-        ChangesSoFar soFar = soFar(writes.all.size(), workspace.created);
-        long id = idOf(object);
-        View known = isNew(object) || readings.latest(id) != null ? soFar.changed(id, readings.latest(id)) : null;
-        return known != null ? CompletableFuture.completedFuture(known) : readAsync(soFar, object, ReadPath.NONE);
+    public CompletableFuture<View> recall(Ref object) {
+        return reads.recall(object);
     }
 
     /** Reads one field. Only that field has to stay as it is, so others may write or add to the rest meanwhile. */
@@ -109,15 +107,15 @@ public final class Transaction {
     }
 
     public CompletableFuture<Long> getLongAsync(Ref object, int field) {
-        return read(object, SomeFields.number(field)).thenApply(view -> view.getLong(field));
+        return reads.read(object, SomeFields.number(field)).thenApply(view -> view.getLong(field));
     }
 
     public CompletableFuture<@Nullable Ref> getRefAsync(Ref object, int field) {
-        return read(object, SomeFields.ref(field)).thenApply(view -> view.getRef(field));
+        return reads.read(object, SomeFields.ref(field)).thenApply(view -> view.getRef(field));
     }
 
     public CompletableFuture<byte[]> getBytesAsync(Ref object, int field) {
-        return read(object, SomeFields.bytes(field)).thenApply(view -> view.getBytes(field));
+        return reads.read(object, SomeFields.bytes(field)).thenApply(view -> view.getBytes(field));
     }
 
     /**
@@ -125,33 +123,15 @@ public final class Transaction {
      * The caller must check its type, since it may be one that the attempt had already.
      */
     public CompletableFuture<View> readFieldsAsync(Ref object, int type, int refField, int longField, int bytesField) {
-        return read(object, new SomeFields(Draft.checkType(type), refField, longField, bytesField));
-    }
-
-    private synchronized CompletableFuture<View> read(Ref object, SomeFields fields) {
-        long id = idOf(object);
-        if (isNew(object) || readings.latest(id) != null) return recall(object);
-        ChangesSoFar soFar = soFar(writes.all.size(), workspace.created);
-        if (soFar.unsettled(id) != null) return recall(object);
-        List<Access> all = writes.changes(id) ? writes.to(id, Integer.MAX_VALUE) : List.of();
-        for (Access write : all) if (SomeFields.isReshaping(write)) return recall(object);
-        CompletableFuture<View> alone = readings.read(object, fields);
-        if (!all.isEmpty()) {
-            workspace.keepBorrowed();
-            alone = alone.thenApply(read ->
-                    soFar.after(all.stream().filter(fields::areChangedBy).toList(), read));
-        }
-        // The object may lack the field, as an older record does. Only its whole image can show the commit that it
-        // still does.
-        return alone.exceptionallyCompose(failure -> failure.getCause() instanceof BadArgumentException
-                ? readAsync(soFar, object, ReadPath.NONE)
-                : CompletableFuture.failedFuture(failure));
+        return reads.read(object, new SomeFields(Draft.checkType(type), refField, longField, bytesField));
     }
 
     /** The commit validates a view that was read in a scope as if this attempt had read it, which saves reading it again. */
-    public synchronized void assume(View view) {
-        idOf(keep(view.ref()));
-        if (!view.isImmutable()) readings.addUnproven(List.of(view.expectation()));
+    public void assume(View view) {
+        synchronized (readings) {
+            idOf(keep(view.ref()));
+            if (!view.isImmutable()) readings.addUnproven(List.of(view.expectation()));
+        }
     }
 
     /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
@@ -164,104 +144,79 @@ public final class Transaction {
         return callLock().runAsync(step, this::timeLeftNs, engine::afterUnrefused);
     }
 
-    private synchronized CallLock callLock() {
-        if (calls == null) calls = new CallLock();
-        if (hasBodyReturned) calls.close();
-        return calls;
+    private CallLock callLock() {
+        synchronized (readings) {
+            if (calls == null) calls = new CallLock();
+            if (hasBodyReturned) calls.close();
+            return calls;
+        }
     }
 
     /**
      * Reads what one field points to, and a path from there, or gives null. Only that field of the object has to stay as it
      * is, so this suits a large table.
      */
-    public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, ReadPath path) {
-        long id = idOf(object);
-        if (isNew(object) || writes.changes(id))
-            return readAsync(object, ReadPath.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
-        boolean isUnchanged = writes.all.isEmpty();
-        CompletableFuture<@Nullable View> found = readings.follow(object, field, isUnchanged ? path : ReadPath.NONE);
-        return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
-    }
-
-    private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, ReadPath path) {
-        if (object == null) return CompletableFuture.completedFuture(null);
-        return readAsync(object, path).thenApply(view -> view);
+    public CompletableFuture<@Nullable View> followAsync(Ref object, int field, ReadPath path) {
+        return reads.followAsync(object, field, path);
     }
 
     /**
      * As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. If this attempt has read
      * the table whole, that reading is used, since the commit validates it anyway.
      */
-    public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable ReadPath path) {
-        checkRunning();
-        View whole = isNew(table) || writes.changes(table.id) ? null : readings.latest(idOf(table));
-        if (whole != null && Images.covers(whole.image(), key)) return withValue(Images.lookUp(whole, key), path);
-        CompletableFuture<Lookup> found;
-        if (isNew(table) || writes.changes(table.id)) {
-            found = readAsync(table, ReadPath.NONE).thenApply(view -> Images.lookUp(view, key));
-        } else {
-            boolean isUnchanged = writes.all.isEmpty();
-            found = readings.lookUp(table, key.clone(), isUnchanged ? path : null);
-            if (isUnchanged) return found;
-        }
-
-        return found.thenCompose(entry -> withValue(entry, path));
-    }
-
-    private CompletableFuture<Lookup> withValue(Lookup entry, @Nullable ReadPath path) {
-        Ref value = entry.value();
-        if (path == null || value == null) return CompletableFuture.completedFuture(entry);
-        return (path == ReadPath.NONE ? recall(value) : readAsync(value, path))
-                .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), value, view));
-    }
-
-    private ChangesSoFar soFar(int writeCount, NewObjects newObjects) {
-        return new ChangesSoFar(this, owner, readings, workspace, writes, writeCount, newObjects);
-    }
-
-    private synchronized CompletableFuture<View> readAsync(ChangesSoFar soFar, Ref object, ReadPath path) {
-        checkRunning();
-        if (soFar.writeCount() == 0 && !isNew(object)) return readings.read(object, path);
-        return new OwnChanges(soFar, idOf(object), path).read();
+    public CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable ReadPath path) {
+        return reads.lookUpAsync(table, key, path);
     }
 
     /**
      * For the typed layer: sets fields of an existing object to values that are not known yet. The first task keeps their place among
      * the writes, and the second sets the same fields, or none. A read that would show them waits for it, or fails as it does.
      */
-    public synchronized CompletableFuture<?> setLater(Ref object, Runnable now, CompletableFuture<Runnable> later) {
-        return writes.provisionally(idOf(object), now, later, this);
+    public CompletableFuture<?> setLater(Ref object, Runnable now, CompletableFuture<Runnable> later) {
+        synchronized (readings) {
+            return writes.provisionally(idOf(object), now, later, readings);
+        }
     }
 
     /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */
-    public synchronized Ref declare(Place place) {
-        return running().declare(requireNonNull(place));
+    public Ref declare(Place place) {
+        synchronized (readings) {
+            return running().declare(requireNonNull(place));
+        }
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
-    public synchronized Ref declare() {
-        return running().declare(null);
+    public Ref declare() {
+        synchronized (readings) {
+            return running().declare(null);
+        }
     }
 
     /** Gives a declared object its fields. Until the commit, its handle works only in this transaction. */
-    public synchronized Ref define(Ref declared, Draft fields) {
-        return running().define(declared, fields::build);
+    public Ref define(Ref declared, Draft fields) {
+        synchronized (readings) {
+            return running().define(declared, fields::build);
+        }
     }
 
     /** Makes an object. Until the commit, its handle works only in this transaction. */
-    public synchronized Ref create(Place place, Draft fields) {
-        return running().create(requireNonNull(place), fields::build);
+    public Ref create(Place place, Draft fields) {
+        synchronized (readings) {
+            return running().create(requireNonNull(place), fields::build);
+        }
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
-    public synchronized Ref create(Draft fields) {
-        return running().create(null, fields::build);
+    public Ref create(Draft fields) {
+        synchronized (readings) {
+            return running().create(null, fields::build);
+        }
     }
 
     /** For the typed layer: as {@link #define}. */
     public Ref defineBy(Ref declared, ImageBuilder fields) {
         fields.fill();
-        synchronized (this) {
+        synchronized (readings) {
             return running().define(declared, fields::build);
         }
     }
@@ -269,17 +224,21 @@ public final class Transaction {
     /** For the typed layer: as {@link #create}, with or without a place. */
     public Ref createBy(@Nullable Place place, ImageBuilder fields) {
         fields.fill();
-        synchronized (this) {
+        synchronized (readings) {
             return running().create(place, fields::build);
         }
     }
 
-    public synchronized void setRef(Ref object, int field, @Nullable Ref value) {
-        write(object, new Access.SetRef(idOf(object), field, idOf(value)));
+    public void setRef(Ref object, int field, @Nullable Ref value) {
+        synchronized (readings) {
+            write(object, new Access.SetRef(idOf(object), field, idOf(value)));
+        }
     }
 
-    public synchronized void setLong(Ref object, int field, long value) {
-        write(object, new Access.SetLong(idOf(object), field, value));
+    public void setLong(Ref object, int field, long value) {
+        synchronized (readings) {
+            write(object, new Access.SetLong(idOf(object), field, value));
+        }
     }
 
     /** As {@link #add(Ref, int, long, long, long)}, with no bounds but that the sum fits in a long. */
@@ -291,43 +250,57 @@ public final class Transaction {
      * Adds to a long without reading it, so any number of transactions can do so at once. Unless the sum is from {@code least} to {@code
      * most}, the transaction fails with an {@link OutOfBoundsException}, as a rule when its body has returned.
      */
-    public synchronized void add(Ref object, int field, long delta, long least, long most) {
-        write(object, Adds.checked(idOf(object), field, delta, least, most));
-        hasAdds = true;
+    public void add(Ref object, int field, long delta, long least, long most) {
+        synchronized (readings) {
+            write(object, Adds.checked(idOf(object), field, delta, least, most));
+            hasAdds = true;
+        }
     }
 
-    public synchronized void setBytes(Ref object, int field, byte[] value) {
-        write(object, new Access.SetBytes(idOf(object), field, value.clone()));
+    public void setBytes(Ref object, int field, byte[] value) {
+        synchronized (readings) {
+            write(object, new Access.SetBytes(idOf(object), field, value.clone()));
+        }
     }
 
     /** As {@link Batch#appendRef}, at the instant of the commit. It reads nothing, so appends don't conflict until the object is full. */
-    public synchronized void appendRef(Ref object, int counter, @Nullable Ref value) {
-        write(object, new Access.Append(idOf(object), counter, idOf(value)));
+    public void appendRef(Ref object, int counter, @Nullable Ref value) {
+        synchronized (readings) {
+            write(object, new Access.Append(idOf(object), counter, idOf(value)));
+        }
     }
 
     /**
      * For {@link Deferred} changes that will look so many keys up again after a split: the commit no longer validates them in this table.
      * It does nothing, and returns false, if the attempt has used the table for anything else.
      */
-    public synchronized boolean withdrawLookUps(Ref table, int count) {
-        return !writes.changes(idOf(table)) && readings.withdrawEntries(table.id, count);
+    public boolean withdrawLookUps(Ref table, int count) {
+        synchronized (readings) {
+            return !writes.changes(idOf(table)) && readings.withdrawEntries(table.id, count);
+        }
     }
 
     /** As {@link Batch#swapEntry}. */
-    public synchronized void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
-        write(table, new Access.PutEntry(idOf(table), key.clone(), Images.checkCapacity(capacity), idOf(value)));
+    public void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
+        synchronized (readings) {
+            write(table, new Access.PutEntry(idOf(table), key.clone(), Images.checkCapacity(capacity), idOf(value)));
+        }
     }
 
     /** Replaces all of an object's fields, however many it had. The draft must be of its type, and mutable. */
-    public synchronized void setFields(Ref object, Draft fields) {
-        if (fields.hasParts()) throw new BadArgumentException("an object's new fields cannot have parts");
-        write(object, new Access.SetImage(idOf(object), fields.toImage(workspace)));
+    public void setFields(Ref object, Draft fields) {
+        synchronized (readings) {
+            if (fields.hasParts()) throw new BadArgumentException("an object's new fields cannot have parts");
+            write(object, new Access.SetImage(idOf(object), fields.toImage(workspace)));
+        }
     }
 
     /** Adds empty fields until the object has at least so many of each kind. */
-    public synchronized void grow(Ref object, int refs, int longs, int blobs) {
-        Draft.checkCounts(refs, longs, blobs);
-        write(object, new Access.Grow(idOf(object), refs, longs, blobs));
+    public void grow(Ref object, int refs, int longs, int blobs) {
+        synchronized (readings) {
+            Draft.checkCounts(refs, longs, blobs);
+            write(object, new Access.Grow(idOf(object), refs, longs, blobs));
+        }
     }
 
     private void write(Ref object, Access write) {
@@ -336,23 +309,27 @@ public final class Transaction {
     }
 
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
-    public synchronized void expectType(Ref object, int type) {
-        long id = idOf(object);
-        View known =
-                isNew(object) ? new View(owner, id, 0, workspace.image(id), 0, ReadPath.NONE) : readings.latest(id);
-        if (known == null) {
-            readings.guards.add(new Access.ExpectType(id, Draft.checkType(type)));
-            expectsTypes = true;
-        } else if (known.type() != type) {
-            throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
+    public void expectType(Ref object, int type) {
+        synchronized (readings) {
+            long id = idOf(object);
+            View known =
+                    isNew(object) ? new View(owner, id, 0, workspace.image(id), 0, ReadPath.NONE) : readings.latest(id);
+            if (known == null) {
+                readings.guards.add(new Access.ExpectType(id, Draft.checkType(type)));
+                expectsTypes = true;
+            } else if (known.type() != type) {
+                throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
+            }
         }
     }
 
     /** Adds a message to a channel if the transaction commits. */
-    public synchronized void send(Ref channel, Draft message) {
-        checkRunning();
-        engine.checkOwns(channel);
-        writes.all.add(new Access.Send(idOf(channel), create(message).id));
+    public void send(Ref channel, Draft message) {
+        synchronized (readings) {
+            readings.checkRunning();
+            engine.checkOwns(channel);
+            writes.all.add(new Access.Send(idOf(channel), create(message).id));
+        }
     }
 
     /**
@@ -367,17 +344,26 @@ public final class Transaction {
         return ReceiveCall.awaitKeepingInterrupt(engine, () -> receiveAsync(channel, timeout));
     }
 
+    /** For the typed layer: the same, but the commit removes the message only if the function has returned. */
+    public <T> Optional<T> receive(Ref channel, Duration timeout, Function<Message, T> read) {
+        return receive(channel, timeout).map(got -> requireNonNull(received).read(got, read));
+    }
+
     /**
      * Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. A
      * cancel that returns false has come too late, and the body must then {@code join} the future and deal with its message.
      */
-    public synchronized CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
-        return receivedFrom(channel).receive(channel, Options.nanos(timeout));
+    public CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
+        synchronized (readings) {
+            return receivedFrom(channel).receive(channel, Options.nanos(timeout));
+        }
     }
 
     /** The commit removes a leased message from its channel. If the lease has ended, it fails with a {@link LeaseEndedException}. */
-    public synchronized void acknowledge(LeasedMessage<?> lease) {
-        receivedFrom(new Ref(lease.owner, lease.held.terms().channel())).acknowledge(lease);
+    public void acknowledge(LeasedMessage<?> lease) {
+        synchronized (readings) {
+            receivedFrom(new Ref(lease.owner, lease.held.terms().channel())).acknowledge(lease);
+        }
     }
 
     private TransactionLeases.OfAttempt receivedFrom(Ref channel) {
@@ -389,49 +375,59 @@ public final class Transaction {
     }
 
     /** For a commit that has found a lease ended. */
-    synchronized boolean canLeaseAgain() {
-        return received != null && received.canLeaseAgain();
+    boolean canLeaseAgain() {
+        synchronized (readings) {
+            return received != null && received.canLeaseAgain();
+        }
     }
 
     public @Nullable Ref getRoot(String name) {
         return await(getRootAsync(name));
     }
 
-    public synchronized CompletableFuture<@Nullable Ref> getRootAsync(String name) {
-        checkRunning();
-        byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
-        Access.SetRoot set = writes.latestToRoot(utf8);
-        if (set != null) {
-            workspace.keepBorrowed();
-            return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
+    public CompletableFuture<@Nullable Ref> getRootAsync(String name) {
+        synchronized (readings) {
+            readings.checkRunning();
+            byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
+            Access.SetRoot set = writes.latestToRoot(utf8);
+            if (set != null) {
+                workspace.keepBorrowed();
+                return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
+            }
+            ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
+            return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
         }
-        ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
-        return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
     }
 
-    private synchronized @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
-        if (readings.hasEnded) return value;
-        readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
-        return value;
+    private @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
+        synchronized (readings) {
+            if (readings.hasEnded) return value;
+            readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
+            return value;
+        }
     }
 
     /** As {@link Scope#setRoot}. If another object has the name, the transaction fails when its body has returned. */
-    public synchronized void setRoot(String name, @Nullable Ref value) {
-        Roots.checkNotReserved(name);
-        if (value != null) {
-            CompletableFuture<Void> check = getRootAsync(name).thenAccept(old -> {
-                if (old != null && !old.equals(value)) throw Roots.rootIsSet(name);
-            });
-            if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
-            deferred.put(check, () -> check);
+    public void setRoot(String name, @Nullable Ref value) {
+        synchronized (readings) {
+            Roots.checkNotReserved(name);
+            if (value != null) {
+                CompletableFuture<Void> check = getRootAsync(name).thenAccept(old -> {
+                    if (old != null && !old.equals(value)) throw Roots.rootIsSet(name);
+                });
+                if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
+                deferred.put(check, () -> check);
+            }
+            replaceRoot(name, value);
         }
-        replaceRoot(name, value);
     }
 
     /** Sets a named root whatever it points to, without reading it. */
-    public synchronized void replaceRoot(String name, @Nullable Ref value) {
-        Roots.checkNotReserved(name);
-        writes.all.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
+    public void replaceRoot(String name, @Nullable Ref value) {
+        synchronized (readings) {
+            Roots.checkNotReserved(name);
+            writes.all.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
+        }
     }
 
     /** As {@link Scope#keep}: a handle of this attempt's own, so that the other's scope may close before the commit. */
@@ -440,35 +436,50 @@ public final class Transaction {
     }
 
     /** This attempt's {@link Deferred} changes to the structure that begins at an object, or for null to none. They are made if need be. */
-    public synchronized <T extends Deferred> T deferred(@Nullable Ref structure, Class<T> type, Supplier<T> make) {
-        checkRunning();
-        if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
-        return type.cast(deferred.computeIfAbsent(structure == null ? type : structure.id(), key -> make.get()));
+    public <T extends Deferred> T deferred(@Nullable Ref structure, Class<T> type, Supplier<T> make) {
+        synchronized (readings) {
+            readings.checkRunning();
+            if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
+            return type.cast(deferred.computeIfAbsent(structure == null ? type : structure.id(), key -> make.get()));
+        }
+    }
+
+    /** For the typed layer: what to lock for several calls that must be one step. Its holder must never wait for the cluster. */
+    public Object monitor() {
+        return readings;
     }
 
     /** The transaction uses a structure that was opened by this name, so it is to be checked as {@link Scope#writeUnder} does. */
-    public synchronized void dependOn(NamedRoot root) {
-        checkRunning();
-        if (dependsOn.isEmpty()) dependsOn = new ArrayList<>(2);
-        if (!dependsOn.contains(root.delegation)) dependsOn.add(root.delegation);
+    public void dependOn(NamedRoot root) {
+        synchronized (readings) {
+            readings.checkRunning();
+            if (dependsOn.isEmpty()) dependsOn = new ArrayList<>(2);
+            if (!dependsOn.contains(root.delegation)) dependsOn.add(root.delegation);
+        }
     }
 
     /** Once it has ended. Null if it depends on no root. */
-    synchronized @Nullable RootChecks rootChecks() {
-        return dependsOn.isEmpty() ? null : new RootChecks(owner, dependsOn);
+    @Nullable
+    RootChecks rootChecks() {
+        synchronized (readings) {
+            return dependsOn.isEmpty() ? null : new RootChecks(owner, dependsOn);
+        }
     }
 
     /** Null if nothing was deferred, or it has been flushed. */
-    synchronized @Nullable CompletableFuture<?> flush() {
-        hasBodyReturned = true;
-        if (calls != null && !calls.close())
-            return CompletableFuture.failedFuture(new BadArgumentException(
-                    "a transaction's body returned while another thread was still changing a collection with it"));
-        if (deferred.isEmpty() || isFlushed) return null;
-        isFlushed = true;
-        return CompletableFuture.allOf(List.copyOf(deferred.values()).stream()
-                .map(changes -> CompletableFuture.completedFuture(changes).thenCompose(Deferred::flush))
-                .toArray(CompletableFuture[]::new));
+    @Nullable
+    CompletableFuture<?> flush() {
+        synchronized (readings) {
+            hasBodyReturned = true;
+            if (calls != null && !calls.close())
+                return CompletableFuture.failedFuture(new BadArgumentException(
+                        "a transaction's body returned while another thread was still changing a collection with it"));
+            if (deferred.isEmpty() || isFlushed) return null;
+            isFlushed = true;
+            return CompletableFuture.allOf(List.copyOf(deferred.values()).stream()
+                    .map(changes -> CompletableFuture.completedFuture(changes).thenCompose(Deferred::flush))
+                    .toArray(CompletableFuture[]::new));
+        }
     }
 
     void committed() {
@@ -479,19 +490,23 @@ public final class Transaction {
      * For an attempt that has committed: completes, on the client's loop, once something that it read may have changed. It has no
      * deadline, so cancel it if you lose interest. This is what a {@link Watch} is made of, for programs that cannot block.
      */
-    public synchronized CompletableFuture<Void> untilChanged() {
-        if (!readings.hasEnded) throw new BadArgumentException("a transaction's body cannot wait for a change");
-        ReadSet readSet = ReadSet.of(readings.guards);
-        CallFuture<Void> changed = new CallFuture<>();
-        engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
-        RootChecks checks = rootChecks();
-        if (checks != null) checks.endIfGone(changed);
-        return changed;
+    public CompletableFuture<Void> untilChanged() {
+        synchronized (readings) {
+            if (!readings.hasEnded) throw new BadArgumentException("a transaction's body cannot wait for a change");
+            ReadSet readSet = ReadSet.of(readings.guards);
+            CallFuture<Void> changed = new CallFuture<>();
+            engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
+            RootChecks checks = rootChecks();
+            if (checks != null) checks.endIfGone(changed);
+            return changed;
+        }
     }
 
-    synchronized void forbidChanges() {
-        mayOnlyRead = true;
-        readings.allowsStale = false;
+    void forbidChanges() {
+        synchronized (readings) {
+            mayOnlyRead = true;
+            readings.allowsStale = false;
+        }
     }
 
     /** Until the deadline. It may be negative. */
@@ -519,19 +534,18 @@ public final class Transaction {
     }
 
     private Workspace running() {
-        checkRunning();
+        readings.checkRunning();
         return workspace;
     }
 
-    private void checkRunning() {
-        if (readings.hasEnded) throw new ClosedException("a transaction was used after its body had ended", false);
-    }
-
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
-    synchronized @Nullable ChangeSet end(boolean keepsChanges) {
-        ChangeSet changes = gatherChanges(keepsChanges);
-        if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
-        return changes;
+    @Nullable
+    ChangeSet end(boolean keepsChanges) {
+        synchronized (readings) {
+            ChangeSet changes = gatherChanges(keepsChanges);
+            if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
+            return changes;
+        }
     }
 
     private @Nullable ChangeSet gatherChanges(boolean keepsChanges) {
@@ -552,8 +566,10 @@ public final class Transaction {
         return readings.spanInstants() ? readings.validation() : null;
     }
 
-    synchronized boolean changesRoots() {
-        return writes.all.stream().anyMatch(Access.SetRoot.class::isInstance);
+    boolean changesRoots() {
+        synchronized (readings) {
+            return writes.all.stream().anyMatch(Access.SetRoot.class::isInstance);
+        }
     }
 
     /** B9. It may be deleting what it has used, which a check afterwards would hold against it. But it commits on the roots' shard. */

@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.client.internal.channels.HeldMessage;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.transactions.Access;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,8 +125,12 @@ final class TransactionLeases {
     final class OfAttempt {
         private final HandleOwner owner;
         private final List<Receiving> receives = new ArrayList<>();
-        private final Set<Access.Acknowledge> given = new LinkedHashSet<>();
+
+        /** The latest receive that each message was offered to. */
+        private final Map<Access.Acknowledge, Receiving> offers = new LinkedHashMap<>();
+
         private final Map<Access.Acknowledge, LeasedMessage<?>> callersOwn = new LinkedHashMap<>();
+        private boolean hasBodyReturned;
 
         OfAttempt(HandleOwner owner) {
             this.owner = owner;
@@ -131,16 +138,52 @@ final class TransactionLeases {
 
         CompletableFuture<Optional<Message>> receive(Ref channel, long waitNs) {
             synchronized (TransactionLeases.this) {
-                Receiving receiving = new Receiving(holder());
+                Receiving receiving = new Receiving(holder(), channel.id);
                 receives.add(receiving);
-                for (HeldMessage earlier : leased) {
-                    if (earlier.terms().channel() != channel.id || given.contains(earlier.acknowledgement())) continue;
-                    receiving.result.complete(receiving.give(earlier));
-                    return receiving.result;
-                }
-                receiving.start(channel, leased.isEmpty() ? waitNs : Math.min(waitNs, timeLeftNs() / 2));
+                HeldMessage earlier = spare(channel.id);
+                if (earlier != null) receiving.result.complete(receiving.give(earlier));
+                else receiving.start(channel, leased.isEmpty() ? waitNs : Math.min(waitNs, timeLeftNs() / 2));
                 return receiving.result;
             }
+        }
+
+        /** The channel's earliest message that the transaction has leased, and that no receive of this attempt has. */
+        private @Nullable HeldMessage spare(long channel) {
+            for (HeldMessage earlier : leased) {
+                Receiving offered = offers.get(earlier.acknowledgement());
+                if (earlier.terms().channel() == channel && (offered == null || offered.hasDeclined())) return earlier;
+            }
+            return null;
+        }
+
+        /** Gives each receive that waits a message that has become spare, if there is one. The caller must not hold the lock. */
+        private void serveWaiting() {
+            List<Receiving> all;
+            synchronized (TransactionLeases.this) {
+                all = List.copyOf(waiting);
+            }
+            all.forEach(Receiving::takeSpare);
+        }
+
+        /** The body has the message only if the function returns, or if it takes the message from the exception. */
+        <T> T read(Message message, Function<Message, T> read) {
+            Receiving receiving;
+            synchronized (TransactionLeases.this) {
+                receiving = requireNonNull(offers.get(message.lease));
+                receiving.isWithheld = true;
+            }
+            T value;
+            try {
+                value = requireNonNull(read.apply(message));
+            } catch (Throwable failure) {
+                if (!DriftwoodException.isFailureOfACall(failure))
+                    throw new UnreadableMessageException(message, failure, receiving::handOver);
+                receiving.isRefused = true;
+                serveWaiting();
+                throw failure;
+            }
+            receiving.handOver();
+            return value;
         }
 
         void acknowledge(LeasedMessage<?> lease) {
@@ -164,10 +207,11 @@ final class TransactionLeases {
                     boolean hasEnded = result.isDone();
                     if (hasEnded && result.isCompletedExceptionally()) continue;
                     if (!hasEnded || !result.isAwaited()) throw new BadArgumentException(NOT_AWAITED);
-                    // The body may have completed the future itself, with nothing.
                     HeldMessage message = receiving.message;
-                    if (message != null && result.join().isPresent()) all.add(message.acknowledgement());
+                    if (message != null && !receiving.hasDeclined() && !receiving.isWithheld)
+                        all.add(message.acknowledgement());
                 }
+                hasBodyReturned = true;
                 return all;
             }
         }
@@ -179,7 +223,7 @@ final class TransactionLeases {
         List<Access> giveUp() {
             for (Receiving receiving : receives) receiving.result.cancel(false);
             synchronized (TransactionLeases.this) {
-                return Stream.concat(callersOwn.keySet().stream(), given.stream())
+                return Stream.concat(callersOwn.keySet().stream(), offers.keySet().stream())
                         .<Access>map(Access.ExpectLease::new)
                         .toList();
             }
@@ -194,6 +238,7 @@ final class TransactionLeases {
 
         private final class Receiving {
             private final HandleOwner from;
+            private final long channel;
             private final ReceiveCall<List<HeldMessage>> call;
             final AwaitedFuture<Optional<Message>> result = new AwaitedFuture<>(this::ended);
             long untilNs;
@@ -201,7 +246,16 @@ final class TransactionLeases {
             @Nullable
             HeldMessage message;
 
-            Receiving(HandleOwner from) {
+            /** What its future was to be completed with. A cancel or a timeout can still come first. */
+            private Optional<Message> offer = Optional.empty();
+
+            /** Whether the body has yet to get the message from the typed layer. */
+            boolean isWithheld;
+
+            volatile boolean isRefused;
+
+            Receiving(HandleOwner from, long channel) {
+                this.channel = channel;
                 this.from = from;
                 call = new ReceiveCall.Leasing<>(from, messages -> messages);
             }
@@ -211,30 +265,58 @@ final class TransactionLeases {
                 waiting.add(this);
                 setClock();
                 call.start(channel, termsFor(channel), waitNs, timeLeftNs()).whenDone((messages, failure) -> {
-                    Optional<Message> got = failure == null ? came(messages) : Optional.empty();
                     if (failure != null) result.completeExceptionally(failure);
-                    else if (from.isClosed()) result.completeExceptionally(CallFuture.exception(HandleOwner.CLOSED));
-                    else result.complete(got);
+                    else if (!keep(messages)) result.completeExceptionally(CallFuture.exception(HandleOwner.CLOSED));
+                    else if (!takeSpare()) result.complete(Optional.empty());
+                    if (failure == null && !messages.isEmpty() && message != messages.get(0)) serveWaiting();
                 });
+            }
+
+            /** The body may also have completed the future itself. */
+            boolean hasDeclined() {
+                return isRefused || result.hasEndedWithout(offer);
+            }
+
+            void handOver() {
+                synchronized (TransactionLeases.this) {
+                    if (isWithheld && hasBodyReturned) throw UnreadableMessageException.takenTooLate();
+                    isWithheld = false;
+                }
             }
 
             private void ended() {
                 call.promise.cancel(false);
                 synchronized (TransactionLeases.this) {
                     if (!waiting.isEmpty() && waiting.remove(this)) setClock();
+                    if (message == null || !hasDeclined()) return;
                 }
+                serveWaiting();
             }
 
-            private Optional<Message> came(List<HeldMessage> messages) {
+            /** False if the transaction has let go of its leases. */
+            private boolean keep(List<HeldMessage> messages) {
                 synchronized (TransactionLeases.this) {
-                    if (messages.isEmpty() || holder != from) return Optional.empty();
+                    if (from.isClosed()) return false;
                     boolean isFirst = leased.isEmpty();
+                    if (messages.isEmpty()) return true;
                     leased.addAll(messages);
                     waiting.remove(this);
                     setClock();
                     if (isFirst) waiting.forEach(Receiving::cutShort);
-                    return result.isDone() ? Optional.empty() : give(messages.get(0));
+                    return true;
                 }
+            }
+
+            /** It takes the earliest, which need not be the one that its own request has brought. False if it has no message. */
+            private boolean takeSpare() {
+                Optional<Message> got;
+                synchronized (TransactionLeases.this) {
+                    if (message != null) return true;
+                    HeldMessage next = result.isDone() || from.isClosed() ? null : spare(channel);
+                    if (next == null) return false;
+                    got = give(next);
+                }
+                return result.complete(got);
             }
 
             private void cutShort() {
@@ -246,12 +328,14 @@ final class TransactionLeases {
             /** The attempt holds what the message points to for itself, since its handles outlast the lease. */
             Optional<Message> give(HeldMessage leasedMessage) {
                 message = leasedMessage;
-                given.add(leasedMessage.acknowledgement());
+                offers.put(leasedMessage.acknowledgement(), this);
                 engine.borrow(from);
                 engine.post(() -> {
                     if (!engine.isReleased(from)) engine.program.holdEdges(owner.rootSet, leasedMessage.image(), 0);
+                    owner.answered();
                 });
-                return Optional.of(new Message(owner, leasedMessage));
+                offer = Optional.of(new Message(owner, leasedMessage));
+                return offer;
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import static io.driftwood.client.DriftwoodException.isFailureOfACall;
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.CallFailure;
@@ -49,6 +50,9 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** B9: every attempt depends on it. */
     private @Nullable NamedRoot under;
 
+    /** Null unless its result may reach the caller only after its scope has closed. */
+    private @Nullable ResultHandles handles;
+
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
         this.engine = scope.engine;
@@ -62,6 +66,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
     void partOf(NamedWrite call) {
         under = call.root;
+        handles = call.handles;
         call.mayHaveWritten = true;
     }
 
@@ -204,6 +209,11 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
     }
 
+    /** An attempt holds all that it has read, which should not wait for the JVM's collector without need. */
+    private static boolean mayHaveHandles(@Nullable Object result) {
+        return !(result == null || result instanceof Boolean || result instanceof Number || result instanceof String);
+    }
+
     private final class Attempt implements BiFunction<T, @Nullable Throwable, Boolean> {
         private final HandleOwner owner = scope.forAttempt();
         private final Transaction tx =
@@ -290,10 +300,6 @@ final class TransactionRunner<T extends @Nullable Object> {
                 then.accept(failure instanceof OutcomeUnknownException unknown ? roots.confirmLater(unknown) : failure);
         }
 
-        private boolean isFailureOfACall(@Nullable Throwable thrown) {
-            return thrown instanceof DriftwoodException ours && ours.saysNothingOfTheData();
-        }
-
         /** The way of an attempt's changes to the loop, and of their outcome back. */
         private final class Commit extends CallFuture<long[]> {
             private final ChangeSet changes;
@@ -375,10 +381,14 @@ final class TransactionRunner<T extends @Nullable Object> {
                         null,
                         new RefusedException("the transaction's deadline passed before its reads had been validated"));
             } else {
+                ResultHandles ofLate = new ResultHandles(scope);
+                ofLate.becomeLate();
+                handles = ofLate;
                 CompletableFuture<T> late = new CompletableFuture<>();
                 var unused = unknown.outcome()
                         .whenComplete((none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
-                outcome.completeExceptionally(new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
+                outcome.completeExceptionally(
+                        new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late, ofLate::handOver));
             }
         }
 
@@ -414,7 +424,9 @@ final class TransactionRunner<T extends @Nullable Object> {
             if (!(failure instanceof ConflictException)) withdrawClaim();
             if (!retries) leases.releaseAll();
             if (failure == null) {
-                scope.adopt(owner);
+                if (!mayHaveHandles(value)) scope.adopt(owner);
+                else if (handles == null) scope.adoptResult(owner);
+                else handles.add(owner);
                 tx.committed();
                 future.complete(value);
             } else {

@@ -11,6 +11,9 @@ import java.util.function.Function;
  * message would be acknowledged with nobody having used it.
  */
 class UnracedFuture<T> extends CompletableFuture<T> {
+    /** Runs when this, or a stage that follows from it, is about to be ended from outside, as by a cancel or a timeout. */
+    Runnable onGivenUp = () -> {};
+
     private static BadArgumentException refusal() {
         return new BadArgumentException("a transaction's receive can't be in a stage that takes either of two futures,"
                 + " which would drop a message if both had one. Wait for anyOf them, cancel each, and join those that"
@@ -19,7 +22,32 @@ class UnracedFuture<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new UnracedFuture<>();
+        return new Later<>(onGivenUp);
+    }
+
+    /** One that has ended never runs its function. */
+    private static final class Later<T> extends UnracedFuture<T> {
+        Later(Runnable onGivenUp) {
+            this.onGivenUp = onGivenUp;
+        }
+
+        @Override
+        public boolean cancel(boolean mayInterruptIfRunning) {
+            if (!isDone()) onGivenUp.run();
+            return super.cancel(mayInterruptIfRunning);
+        }
+
+        @Override
+        public boolean complete(T value) {
+            if (!isDone()) onGivenUp.run();
+            return super.complete(value);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            if (!isDone()) onGivenUp.run();
+            return super.completeExceptionally(failure);
+        }
     }
 
     @Override

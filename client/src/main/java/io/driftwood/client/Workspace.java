@@ -10,7 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt's new objects, and the handles of other scopes that its changes name. Its {@link Transaction}'s monitor guards it. */
+/** An attempt's new objects, and the handles of other scopes that its changes name. {@link Transaction#monitor} guards it. */
 final class Workspace implements ImageBuilder.Maker {
     private final HandleOwner owner;
 

@@ -3,7 +3,6 @@ package io.driftwood.client;
 import static io.driftwood.client.Stage.failure;
 import static io.driftwood.client.Stage.frame;
 import static io.driftwood.client.Stage.id;
-import static io.driftwood.client.Stage.image;
 import static io.driftwood.client.Stage.ok;
 import static io.driftwood.client.Stage.outcome;
 import static io.driftwood.client.Stage.result;
@@ -16,11 +15,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
-import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
-import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.LeaveMessage;
 import java.time.Duration;
@@ -31,51 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** T2: a message is acknowledged only if a caller has it, and released otherwise. */
-class ReceivesTest {
-    private static final Duration MINUTE = Duration.ofMinutes(1);
-    private static final Writer EMPTY = leased();
-
-    private final Stage stage = new Stage();
-    private final Scope scope = stage.heap.scope();
-    private final Ref channel = stage.lend(scope, id(1, 1));
-
-    /** The answer to a LEASE. Message N is in cell N, and points to object N of shard 2. */
-    private static Writer leased(int... messages) {
-        Writer results = new Writer().i32(messages.length);
-        for (int number : messages) {
-            Writer image = image(id(2, number));
-            results.i64(id(1, number)).i32(1).raw(image.array(), 0, image.length());
-        }
-        return ok(results);
-    }
-
-    private static int numberOf(CompletableFuture<Optional<Message>> receive) {
-        return Refs.slot(result(receive).orElseThrow().view().getId(0));
-    }
-
-    /** Each request's first operation, and the message that it acknowledges or releases. */
-    private static List<String> told(Sent write) {
-        List<String> all = new ArrayList<>();
-        for (byte[] request : write.requests()) {
-            Reader in = Reader.of(request);
-            if (RequestKind.read(in) == RequestKind.COMMIT) in.bool();
-            Op op = Op.read(in);
-            if (op == Op.ACKNOWLEDGE) in.i64();
-            all.add(op == Op.ACKNOWLEDGE || op == Op.RELEASE ? op + " " + Refs.slot(in.i64()) : op.name());
-        }
-        return all;
-    }
-
-    private Sent expect(String... requests) {
-        Sent write = stage.one(MessageType.WRITE);
-        assertEquals(List.of(requests), told(write));
-        return write;
-    }
-
-    private CompletableFuture<Optional<Message>> receive() {
-        return scope.async().receive(channel, MINUTE);
-    }
-
+class ReceivesTest extends ChannelCase {
     @Test
     void aReceiveWaitsToBeWokenAndThenAcknowledges() {
         var receive = receive();
@@ -266,21 +217,6 @@ class ReceivesTest {
         stage.deliver(1, frame(MessageType.EXPIRED, 0).i32(Stage.PROGRAM));
         assertFalse(failure(ExpiredException.class, receive).mayHaveTakenEffect());
         stage.none(MessageType.WRITE);
-    }
-
-    @Test
-    void aMessageThatItsReaderRejectsIsInTheExceptionAndIsAcknowledged() {
-        var receive = scope.async().receive(channel, MINUTE, message -> {
-            throw new IllegalStateException("of another version");
-        });
-        stage.reply(expect("LEASE"), leased(2));
-        assertEquals(
-                id(2, 2),
-                failure(UnreadableMessageException.class, receive)
-                        .taken()
-                        .view()
-                        .getId(0));
-        expect("ACKNOWLEDGE 2");
     }
 
     @Test

@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.LeaseEndedException;
 import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.Scope;
 import io.driftwood.client.UnreadableMessageException;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -102,6 +106,59 @@ class JobsTest {
         });
         assertFalse(payOne());
         assertEquals(Optional.of(new Paid(7)), scope.receive(receipts, Paid.class, PATIENCE));
+    }
+
+    @Test
+    void aBodyThatOnlyCatchesTheExceptionLeavesTheMessage() throws Exception {
+        scope.send(payments, new Paid(7));
+        var unreadable = scope.transact(tx ->
+                assertThrows(UnreadableMessageException.class, () -> tx.receive(payments, Payment.class, PATIENCE)));
+        assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, Duration.ZERO));
+        assertThrows(LeaseEndedException.class, unreadable::taken);
+    }
+
+    /** Its constructor stands for any call that decoding makes, such as the read of a list. */
+    record Fickle(long number) {
+        static final AtomicBoolean REFUSES = new AtomicBoolean();
+
+        Fickle {
+            if (REFUSES.getAndSet(false)) throw new RefusedException("not now");
+        }
+    }
+
+    @Test
+    void aReceiveThatIsRefusedHalfWayIsNeitherAcknowledgedNorOvertaken(Driftwood heap) {
+        TypedScope same = Schema.declare(heap, Fickle.class).in(heap.scope(PATIENCE));
+        Ref jobs = same.raw().openChannel(Place.anywhere(), 4);
+        for (int number = 1; number <= 3; number++) same.send(jobs, new Fickle(number));
+        same.update(tx -> {
+            Fickle.REFUSES.set(true);
+            assertThrows(DriftwoodException.class, () -> tx.receive(jobs, Fickle.class, PATIENCE));
+        });
+        same.update(tx -> {
+            assertEquals(
+                    1, tx.receive(jobs, Fickle.class, PATIENCE).orElseThrow().number());
+            Fickle.REFUSES.set(true);
+            assertThrows(RefusedException.class, () -> tx.receive(jobs, Fickle.class, PATIENCE));
+            assertEquals(
+                    2, tx.receive(jobs, Fickle.class, PATIENCE).orElseThrow().number());
+        });
+    }
+
+    @Test
+    void anUnreadableMessageCanBePassedOnAfterItsScopeHasClosed(Driftwood heap) throws Exception {
+        Schema schema = Schema.declare(heap, Paid.class);
+        Scope outer = heap.scope(PATIENCE);
+        Ref same = outer.redeem(scope.raw().issueTicket(payments, PATIENCE));
+        sendPayments(1);
+        var unreadable = assertThrows(UnreadableMessageException.class, () -> {
+            try (TypedScope brief = schema.in(heap.scope(PATIENCE))) {
+                brief.receive(same, Paid.class, PATIENCE);
+            }
+        });
+        outer.send(same, unreadable.taken().asDraft());
+        assertTrue(payOne());
+        assertFalse(payOne());
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.driftwood.embedded;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Driftwood;
@@ -138,6 +139,22 @@ class SharedTransactionTest {
                         return labels.contains(tx.get(bay).label);
                     }));
             });
+        }
+    }
+
+    @Test
+    void aBodyMayLockItsTransactionAroundACall(Driftwood heap) {
+        try (TypedScope scope = Schema.declare(heap, Bay.class).in(heap.scope(PATIENCE))) {
+            Handle<Crate> crate = scope.allocate(Crate.class, new Crate(1));
+            Handle<Bay> bay = scope.allocate(Bay.class, new Bay(new Label(1, crate)));
+            assertTimeoutPreemptively(
+                    PATIENCE,
+                    () -> scope.update(tx -> {
+                        synchronized (tx.raw()) {
+                            tx.set(bay, Bay.LABEL, new Label(2, crate));
+                            assertEquals(2, tx.get(bay).label().number());
+                        }
+                    }));
         }
     }
 }

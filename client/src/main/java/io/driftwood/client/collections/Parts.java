@@ -113,11 +113,9 @@ final class Parts {
 
     static <T extends @Nullable Object> OutcomeUnknownException decideLate(
             OutcomeUnknownException unknown, Supplier<T> result) {
-        CompletableFuture<?> outcome = unknown.outcome()
-                .thenApply(done -> result.get())
+        return unknown.withOutcome(late -> late.thenApply(done -> result.get())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        cause(failure) instanceof ConflictException ? lostRace() : failure));
-        return new OutcomeUnknownException(String.valueOf(unknown.getMessage()), outcome);
+                        cause(failure) instanceof ConflictException ? lostRace() : failure)));
     }
 
     /** Promise 6: the requests of a call on one key or element have one deadline between them, as those of a transaction have. */

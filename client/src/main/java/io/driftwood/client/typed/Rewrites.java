@@ -49,7 +49,7 @@ final class Rewrites implements Deferred {
             field.slot.storePlain(field.slot.merge(old, written), new Writes(tx, object));
             return;
         }
-        synchronized (tx) {
+        synchronized (tx.monitor()) {
             setPlain(object, field, written);
         }
     }
@@ -97,7 +97,7 @@ final class Rewrites implements Deferred {
     /** A refusal that the body has met in a read, and caught, is met again here. */
     @Override
     public CompletableFuture<?> flush() {
-        synchronized (tx) {
+        synchronized (tx.monitor()) {
             return CompletableFuture.allOf(waiting.values().toArray(CompletableFuture[]::new));
         }
     }
@@ -144,7 +144,7 @@ final class Rewrites implements Deferred {
             // All that can be refused comes before the first change, since a body may catch that and go on.
             Ref made = list == null ? null : tx.create(Place.near(object), list);
             // Another thread's call must not come between the two writes.
-            synchronized (tx) {
+            synchronized (tx.monitor()) {
                 tx.setBytes(object, bytesField, bytes);
                 tx.setRef(object, refField, made);
             }

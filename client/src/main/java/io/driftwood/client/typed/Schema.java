@@ -181,12 +181,11 @@ public final class Schema {
         return numbers.lookUp(view).thenCompose(known -> Lists.missingFrom(view, this::listFields, read));
     }
 
-    /** @param isAcknowledged whether the message has left its channel, so that the exception would have the only copy */
-    <T> T decode(Message message, Lists lists, Class<T> expected, boolean isAcknowledged) {
+    <T> T decode(Message message, Lists lists, Class<T> expected) {
         try {
             return decode(message.view(), lists, expected);
         } catch (RuntimeException | Error e) {
-            throw new UnreadableMessageException(message, e, isAcknowledged);
+            throw new UnreadableMessageException(message, e);
         }
     }
 

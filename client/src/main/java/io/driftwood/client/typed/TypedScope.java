@@ -231,11 +231,11 @@ public final class TypedScope implements Context, AutoCloseable {
      * Gives the next message, or gives nothing if none comes in time. A sealed interface makes a good type. See {@link
      * Scope#receive(Ref, Duration)}.
      *
-     * @throws UnreadableMessageException with the message, if that cannot be made into the type
+     * @throws UnreadableMessageException if it cannot be made into the type. It comes again later, unless it is taken from the exception
      */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
-        return scope.receive(channel, timeout, this::withLists)
-                .map(whole -> schema.decode(whole.message, whole.lists, type, true));
+        return scope.receive(
+                channel, timeout, this::withLists, whole -> schema.decode(whole.message.view(), whole.lists, type));
     }
 
     /** See {@link Scope#lease(Ref, Duration, Duration)}. */
@@ -248,8 +248,7 @@ public final class TypedScope implements Context, AutoCloseable {
     public <T> List<LeasedMessage<T>> lease(Ref channel, Class<T> type, int most, Duration leaseTime, Duration timeout)
             throws InterruptedException {
         return scope.lease(channel, most, leaseTime, timeout).stream()
-                .map(lease ->
-                        lease.map(message -> schema.decode(message, await(withLists(message)).lists, type, false)))
+                .map(lease -> lease.map(message -> schema.decode(message, await(withLists(message)).lists, type)))
                 .toList();
     }
 
@@ -261,7 +260,7 @@ public final class TypedScope implements Context, AutoCloseable {
     private record WholeMessage(Message message, Lists lists) {}
 
     private CompletableFuture<WholeMessage> withLists(Message message) {
-        return schema.listsAsync(message.view(), scope.async()::read)
+        return schema.listsAsync(message.view(), scope.async()::readPart)
                 .thenApply(lists -> new WholeMessage(message, lists));
     }
 

@@ -210,13 +210,15 @@ public final class TypedTransaction implements Context {
     /**
      * The channel's next message, which the commit removes. See {@link Transaction#receive}.
      *
-     * @throws UnreadableMessageException if it cannot be made into the type. Catch that in the body, and send the message
-     *     elsewhere, or it stays at the head of its channel
+     * @throws UnreadableMessageException if it cannot be made into the type. Catch that in the body, take the message from it
+     *     and send it elsewhere, or it stays at the head of its channel
      */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) {
-        return tx.receive(channel, timeout)
-                .map(message -> schema.decode(
-                        message, tx.await(schema.listsAsync(message.view(), tx::readAsync)), type, false));
+        return tx.receive(
+                channel,
+                timeout,
+                message -> schema.decode(
+                        message.view(), tx.await(schema.listsAsync(message.view(), tx::readAsync)), type));
     }
 
     /** See {@link Transaction#acknowledge}. */

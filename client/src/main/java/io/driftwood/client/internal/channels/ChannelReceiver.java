@@ -56,6 +56,9 @@ final class ChannelReceiver {
     /** The requests up to this one were in flight when a message was released, so theirs would overtake it. */
     private long overtakingThrough;
 
+    /** Whether calls with other terms may be waiting for those requests to end. */
+    private boolean holdsOthersUp;
+
     private boolean seemsEmpty;
     private boolean lively;
     private long lastMessageNs;
@@ -109,11 +112,16 @@ final class ChannelReceiver {
     }
 
     /**
-     * One of its messages is going back. A channel's only consumer still gets every message in order, since what is already on
-     * its way goes back too. That is not worth its cost to those who lease, and who are told of repeats.
+     * A message of the channel is going back unseen, whatever the terms of its lease. A channel's only consumer still gets every message
+     * in order, since what is already on its way goes back too.
      */
     void releasing() {
-        if (terms.leaseMs() == 0) overtakingThrough = lastRequest;
+        overtakingThrough = lastRequest;
+        holdsOthersUp |= isOvertaking();
+    }
+
+    boolean isOvertaking() {
+        return !requests.isEmpty() && requests.element().number <= overtakingThrough;
     }
 
     /**
@@ -144,6 +152,10 @@ final class ChannelReceiver {
 
     private void advance() {
         if (loop.ended() != null || holdsChannel.isReleased()) return;
+        if (holdsOthersUp && !isOvertaking()) {
+            holdsOthersUp = false;
+            table.wakeOthers(terms.channel(), this);
+        }
         while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
         for (int left = width - requests.size(); left > 0 && !seemsEmpty && mayAsk(); left--) ask();
         if (!requests.isEmpty() || holdsChannel.isReleased()) return;
@@ -158,7 +170,7 @@ final class ChannelReceiver {
 
     /** Whether some call that still waits has no request in flight for it. */
     private boolean mayAsk() {
-        if (!requests.isEmpty() && requests.element().number <= overtakingThrough) return false;
+        if (table.isOvertaking(terms.channel())) return false;
         while (waiters.size() > requests.size() && isGone(waiters.get(requests.size())))
             waiters.remove(requests.size());
         return waiters.size() > requests.size();
@@ -238,6 +250,8 @@ final class ChannelReceiver {
         @Override
         protected void onReply(Reader in) {
             List<HeldMessage> messages = in.list(each -> HeldMessage.read(terms, each));
+            // A release that was sent before this request has been turned down, and is to be sent again.
+            if (table.held.isGivingBackTo(terms.channel())) releasing();
             requests.remove(this);
             if (messages.isEmpty()) foundNone();
             else found(messages);

@@ -15,6 +15,7 @@ import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,15 +165,26 @@ public final class ChannelTable {
         return new ChannelReceiver(loop, dispatcher, roots, this, sessions.get(Refs.shard(terms.channel())), terms);
     }
 
-    private void releasing(LeaseTerms terms) {
-        ChannelReceiver receiver =
-                receivers.getOrDefault(terms.channel(), Map.of()).get(terms);
-        if (receiver != null) receiver.releasing();
+    private Collection<ChannelReceiver> receiversOf(long channel) {
+        return receivers.getOrDefault(channel, Map.of()).values();
+    }
+
+    private void releasing(long channel) {
+        receiversOf(channel).forEach(ChannelReceiver::releasing);
+    }
+
+    /** Nobody asks meanwhile, or calls with different terms could send back each other's messages for ever. */
+    boolean isOvertaking(long channel) {
+        for (ChannelReceiver receiver : receiversOf(channel)) if (receiver.isOvertaking()) return true;
+        return false;
+    }
+
+    void wakeOthers(long channel, ChannelReceiver awake) {
+        for (ChannelReceiver receiver : List.copyOf(receiversOf(channel))) if (receiver != awake) receiver.woken();
     }
 
     public void woken(long channel) {
-        Map<LeaseTerms, ChannelReceiver> waiting = receivers.get(channel);
-        if (waiting != null) List.copyOf(waiting.values()).forEach(ChannelReceiver::woken);
+        List.copyOf(receiversOf(channel)).forEach(ChannelReceiver::woken);
     }
 
     void becameLively(ChannelReceiver receiver) {

@@ -16,12 +16,13 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +41,14 @@ public final class HeldMessages {
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
-    private final Consumer<LeaseTerms> onRelease;
+    private final LongConsumer onUnseen;
     private final Runnable onSettled;
 
     private final Map<Access.Acknowledge, Kept> kept = new LinkedHashMap<>();
     private final Map<RootSet, Set<Kept>> byOwner = new HashMap<>();
+    /** By channel: the messages that are going back unseen, until the shard has said that they have. */
+    private final Map<Long, Set<Access.Acknowledge>> returning = new HashMap<>();
+
     private int owed;
 
     /** The call that a message was leased for. */
@@ -56,7 +60,7 @@ public final class HeldMessages {
     /** A lease that belongs to a scope. */
     private static final class Kept {
         final HeldMessage message;
-        final RootSet owner;
+        RootSet owner;
         final Recipient recipient;
         final RootSet holdsChannel = new RootSet();
 
@@ -65,23 +69,23 @@ public final class HeldMessages {
 
         boolean isWanted = true;
 
+        /** Whether no caller will have had it, if it goes back. */
+        boolean isUnseen;
+
         Kept(HeldMessage message, RootSet owner, Recipient recipient) {
             this.recipient = recipient;
             this.message = message;
             this.owner = owner;
+            isUnseen = message.terms().leaseMs() == 0;
         }
     }
 
     HeldMessages(
-            ProgramLoop loop,
-            Dispatcher dispatcher,
-            ProgramRoots roots,
-            Consumer<LeaseTerms> onRelease,
-            Runnable onSettled) {
+            ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots, LongConsumer onUnseen, Runnable onSettled) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.roots = roots;
-        this.onRelease = onRelease;
+        this.onUnseen = onUnseen;
         this.onSettled = onSettled;
     }
 
@@ -90,7 +94,26 @@ public final class HeldMessages {
         Kept lease = new Kept(message, owner, recipient);
         roots.hold(lease.holdsChannel, message.terms().channel());
         kept.put(message.acknowledgement(), lease);
-        byOwner.computeIfAbsent(owner, none -> new LinkedHashSet<>()).add(lease);
+        own(lease);
+    }
+
+    /** A lease that a caller has been told of is to last as long as another root set, which holds what its message points to. */
+    public void pass(HeldMessage message, RootSet heir) {
+        Kept lease = kept.get(message.acknowledgement());
+        if (lease == null) return;
+        roots.holdEdges(heir, message.image(), 0);
+        disown(lease);
+        lease.owner = heir;
+        lease.isUnseen = false;
+        own(lease);
+    }
+
+    private void own(Kept lease) {
+        byOwner.computeIfAbsent(lease.owner, none -> new LinkedHashSet<>()).add(lease);
+    }
+
+    private void disown(Kept lease) {
+        byOwner.computeIfPresent(lease.owner, (owner, all) -> all.remove(lease) && all.isEmpty() ? null : all);
     }
 
     /** Ends a lease that is still kept: by an acknowledgement if its recipient has the message for good, or else by a release. */
@@ -100,14 +123,28 @@ public final class HeldMessages {
         lease.isWanted = false;
         if (lease.commits > 0) return;
         if (lease.recipient.endAndTellIfReceived(LET_GO)) owe(new Acknowledgement(message.acknowledgement()));
-        else giveBack(message);
+        else if (lease.isUnseen) giveBack(message);
+        else owe(new Release(message.acknowledgement()));
         forget(lease);
     }
 
-    /** For one that is not kept. */
+    /** The same, if its call was given up before it could return it. */
+    public void letGoUnseen(HeldMessage message) {
+        Kept lease = kept.get(message.acknowledgement());
+        if (lease != null) lease.isUnseen = true;
+        letGo(message);
+    }
+
+    /** For one that no caller has had, and so that no later message may overtake. */
     void giveBack(HeldMessage message) {
-        onRelease.accept(message.terms());
+        long channel = message.terms().channel();
+        returning.computeIfAbsent(channel, none -> new HashSet<>()).add(message.acknowledgement());
+        onUnseen.accept(channel);
         owe(new Release(message.acknowledgement()));
+    }
+
+    boolean isGivingBackTo(long channel) {
+        return returning.containsKey(channel);
     }
 
     /** A scope is closing. */
@@ -131,7 +168,7 @@ public final class HeldMessages {
     private void forget(Kept lease) {
         if (!kept.remove(lease.message.acknowledgement(), lease)) return;
         roots.release(lease.holdsChannel);
-        byOwner.computeIfPresent(lease.owner, (owner, all) -> all.remove(lease) && all.isEmpty() ? null : all);
+        disown(lease);
         if (isSettled()) onSettled.run();
     }
 
@@ -206,13 +243,19 @@ public final class HeldMessages {
 
         @Override
         protected void onReply(Reader in) {
+            ended();
+        }
+
+        private void ended() {
+            returning.computeIfPresent(
+                    lease.object(), (channel, all) -> all.remove(lease) && all.isEmpty() ? null : all);
             paid();
         }
 
         @Override
         protected void onFailure(CallFailure failure) {
             if (failure.kind() != CallFailure.Kind.REFUSED) {
-                paid();
+                ended();
                 return;
             }
             // T1: the next try may name only what has been held ever since this one ended.

@@ -1,0 +1,68 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.channels.HeldMessage;
+import io.driftwood.client.internal.channels.HeldMessages;
+import io.driftwood.client.internal.common.CallFailure;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** T2: the message of a plain receive, until its caller takes it or the loop gives it back. Whichever comes first is final. */
+final class Receipt implements HeldMessages.Recipient {
+    private static final long MIN_ASIDE_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final HandleOwner scope;
+    private final Engine engine;
+    private final HeldMessage leased;
+    private boolean isTaken;
+    private @Nullable CallFailure whyGivenBack;
+
+    Receipt(HandleOwner scope, HeldMessage leased) {
+        this.scope = scope;
+        this.engine = scope.engine;
+        this.leased = leased;
+    }
+
+    /** Returns why it is too late, or null. */
+    @Nullable
+    CallFailure take() {
+        synchronized (this) {
+            if (whyGivenBack != null) return whyGivenBack;
+            isTaken = true;
+        }
+        endLease();
+        return null;
+    }
+
+    void endLease() {
+        engine.post(() -> engine.program.heldMessages().letGo(leased));
+    }
+
+    @Override
+    public synchronized boolean endAndTellIfReceived(CallFailure why) {
+        if (!isTaken) whyGivenBack = why.withNoEffect();
+        return isTaken;
+    }
+
+    /**
+     * Keeps a message that cannot be read leased for a while, so that later receives get past it, and whoever catches the exception
+     * can take it. That outlasts the scope, which Java closes before it runs the catch of a try-with-resources.
+     */
+    DriftwoodException setAside(@Nullable Throwable cause, long timeoutNs) {
+        HandleOwner aside = HandleOwner.scoped(engine);
+        engine.post(() -> engine.program.heldMessages().pass(leased, aside.rootSet));
+        // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
+        if (scope.isClosed()) {
+            aside.close();
+            return CallFuture.exception(HandleOwner.CLOSED);
+        }
+        engine.afterUnrefused(Math.max(MIN_ASIDE_NS, timeoutNs)).whenDone((none, stopped) -> {
+            if (!endAndTellIfReceived(HandleOwner.CLOSED)) aside.close();
+        });
+        ResultHandles handles = new ResultHandles(scope);
+        handles.add(aside);
+        return new UnreadableMessageException(new Message(aside, leased), cause, () -> {
+            if (take() != null) throw UnreadableMessageException.takenTooLate();
+            handles.handOver();
+        });
+    }
+}

@@ -1,0 +1,131 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.failure;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.ok;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** T2: a message that no caller has had is neither acknowledged nor overtaken. */
+class UnseenMessagesTest extends ChannelCase {
+    private UnreadableMessageException rejectIn(Scope receiver) {
+        var receive = receiver.async().receive(channel, MINUTE, message -> {
+            throw new IllegalStateException("of another version");
+        });
+        stage.reply(expect("LEASE"), leased(2));
+        return failure(UnreadableMessageException.class, receive);
+    }
+
+    @Test
+    void aMessageThatItsReaderRejectsIsAcknowledgedOnceItIsTakenFromTheException() {
+        Scope brief = stage.heap.scope();
+        var unreadable = rejectIn(brief);
+        brief.close();
+        stage.pass(4900);
+        stage.none(MessageType.WRITE);
+        Message taken = unreadable.taken();
+        stage.reply(expect("ACKNOWLEDGE 2"), ok());
+        stage.pass(10_000);
+        assertEquals(id(2, 2), taken.view().getId(0));
+        assertEquals(taken, unreadable.taken());
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void oneThatIsNotTakenGoesBackAndCanThenBeTakenNoMore() {
+        var unreadable = rejectIn(scope);
+        assertFalse(unreadable.mayHaveTakenEffect());
+        stage.pass(5000);
+        stage.reply(expect("RELEASE 2"), ok());
+        assertThrows(LeaseEndedException.class, unreadable::taken);
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void aLeaseWithOtherTermsDoesNotOvertakeOneThatWasCancelled() {
+        var cancelled = scope.async().lease(channel, MINUTE, MINUTE);
+        Sent abandoned = expect("LEASE");
+        cancelled.cancel(false);
+        var next = scope.async().lease(channel, 2, MINUTE, MINUTE);
+        Sent overtaking = expect("LEASE");
+        stage.reply(abandoned, leased(2));
+        Sent release = expect("RELEASE 2");
+        stage.reply(overtaking, leased(3, 4));
+        assertFalse(next.isDone());
+        stage.reply(release, ok());
+        stage.reply(expect("RELEASE 3", "RELEASE 4", "LEASE"), ok(), ok(), leased(2, 3));
+        assertEquals(id(2, 2), result(next).get(0).message().view().getId(0));
+    }
+
+    @Test
+    void norOneWhoseReleaseHasToBeSentAgain() {
+        var cancelled = receive();
+        Sent abandoned = expect("LEASE");
+        cancelled.cancel(false);
+        var next = receive();
+        stage.turn();
+        stage.reply(abandoned, leased(2));
+        stage.reply(expect("RELEASE 2", "LEASE"), outcome(Outcome.BUSY), leased(3));
+        assertFalse(next.isDone());
+    }
+
+    @Test
+    void callsWithDifferentTermsDoNotSendBackEachOthersMessagesForEver() {
+        var cancelled = receive();
+        Sent abandoned = expect("LEASE");
+        cancelled.cancel(false);
+        var one = scope.async().lease(channel, 1, MINUTE, MINUTE);
+        var other = scope.async().lease(channel, 2, MINUTE, MINUTE);
+        Sent overtaking = expect("LEASE", "LEASE");
+        stage.reply(abandoned, leased(2));
+        Sent release = expect("RELEASE 2");
+        stage.reply(overtaking, leased(3), leased(4));
+        stage.reply(release, ok());
+        stage.reply(expect("RELEASE 3", "RELEASE 4", "LEASE", "LEASE"), ok(), ok(), leased(2), leased(3));
+        assertTrue(one.isDone() && other.isDone());
+    }
+
+    @Test
+    void aTransactionGetsItsMessagesInOrderThoughOneCameAsItsReceiveWasCancelled() {
+        List<Transaction> running = new ArrayList<>();
+        var unused = scope.async().transact(tx -> {
+            running.add(tx);
+            return new CompletableFuture<Void>();
+        });
+        var cancelled = running.get(0).receiveAsync(channel, MINUTE);
+        var next = running.get(0).receiveAsync(channel, MINUTE);
+        Sent both = expect("LEASE", "LEASE");
+        // This runs once the future is cancelled, and before the client has heard of that.
+        var unusedToo = cancelled.whenComplete((none, failure) -> stage.reply(both, leased(2), leased(3)));
+        assertTrue(cancelled.cancel(false));
+        assertEquals(2, numberOf(next));
+    }
+
+    @Test
+    void aTransactionDoesNotAcknowledgeAMessageWhoseStageHadTimedOut() {
+        var returned = new CompletableFuture<Boolean>();
+        var mistaken = scope.async().transact(tx -> {
+            tx.receiveAsync(channel, MINUTE).thenApply(Optional::isPresent).complete(false);
+            return returned;
+        });
+        stage.reply(expect("LEASE"), leased(2));
+        returned.complete(true);
+        stage.none(MessageType.WRITE);
+        stage.reply(stage.one(MessageType.READ), ok());
+        failure(BadArgumentException.class, mistaken);
+        expect("RELEASE 2");
+    }
+}
