@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.ReadPath;
@@ -166,7 +167,8 @@ final class ListPages implements AutoCloseable {
         Duration patience = Collections.min(List.of(new Source(tx).deadline().dividedBy(4), MAX_WAIT_FOR_ROOM));
         try (Scope hasty = heap.scope(patience)) {
             return tx.raw().keep(Parts.reshape(() -> link(hasty, parent, field, page, fanOut)));
-        } catch (RefusedException notNeededToRead) {
+        } catch (RefusedException | BadArgumentException notNeededToRead) {
+            // The second is how an open backup refuses every write.
             return null;
         }
     }

@@ -15,6 +15,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
@@ -206,6 +207,21 @@ class OnlineBackupTest extends ClusterCase {
                         .filter(line -> line.contains("\"type\":\"" + Ship.class.getName()))
                         .count());
         assertFalse(lines.contains("Unreachable"));
+    }
+
+    @Test
+    void aTransactionReadsAListWhoseNextPageWasNeverMade() {
+        start(plan(3)).awaitSettled(PATIENCE);
+        HeapList.open(Schema.declare(connect(), Port.class), "ports", Port.class)
+                .close();
+        driftwood().succeeds("backup --dir cluster --to monday");
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("monday"))) {
+            Schema schema = Schema.declare(backup.heap(), Port.class);
+            HeapList<Port> ports = HeapList.open(schema, "ports", Port.class);
+            try (TypedScope scope = schema.scope()) {
+                assertEquals(List.of(), scope.transact(tx -> ports.stream(tx).toList()));
+            }
+        }
     }
 
     private void assertRefused(String why) {
