@@ -6,6 +6,7 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.HeapFullException;
+import io.driftwood.client.OverloadedException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -208,7 +210,11 @@ final class MapLoader<V> {
         if (failure.get() != null) return Pace.DONE;
         List<EntryWrite<V>> writes = chunk.writes;
         TypedScope scope = tree.schema.scope();
-        return scope.transactAsync(tx -> write(tx, writes))
+        AtomicInteger attempts = new AtomicInteger();
+        return scope.transactAsync(tx -> {
+                    attempts.incrementAndGet();
+                    return write(tx, writes);
+                })
                 .handle((done, thrown) -> thrown)
                 .thenCompose(thrown -> {
                     scope.close();
@@ -218,17 +224,18 @@ final class MapLoader<V> {
                         saved.addAndGet((long) writes.size() + chunk.repeats);
                         return Pace.DONE;
                     }
-                    if (writes.size() == 1 || !mayDoInHalves(thrown)) return failedFuture(thrown);
+                    if (writes.size() == 1 || !mayDoInHalves(thrown, attempts.get() > 1)) return failedFuture(thrown);
                     int half = writes.size() / 2;
                     return save(new Chunk<>(writes.subList(0, half), 0))
                             .thenCompose(done -> save(new Chunk<>(writes.subList(half, writes.size()), chunk.repeats)));
                 });
     }
 
-    /** It was too large for a request, or for its deadline among other writers. */
-    private static boolean mayDoInHalves(Throwable thrown) {
+    /** It was too large for a request or a queue, or for its deadline among other writers. In an outage, each half would only wait as long again. */
+    private static boolean mayDoInHalves(Throwable thrown, boolean hasLostRace) {
         return thrown instanceof BadArgumentException
-                || (thrown instanceof RefusedException && !(thrown instanceof HeapFullException));
+                || thrown instanceof OverloadedException
+                || (hasLostRace && thrown instanceof RefusedException && !(thrown instanceof HeapFullException));
     }
 
     private CompletableFuture<Boolean> write(TypedTransaction tx, List<EntryWrite<V>> writes) {

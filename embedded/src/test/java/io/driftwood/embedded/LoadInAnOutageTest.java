@@ -1,0 +1,41 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.CallListener;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.collections.HeapSortedMap;
+import io.driftwood.client.typed.Schema;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@WithDriftwood(nodes = 3)
+@Timeout(120)
+class LoadInAnOutageTest {
+    record Row(int number) {}
+
+    @Test
+    void aLoadWaitsForOneDeadlineOnly(EmbeddedCluster cluster) {
+        AtomicInteger transactions = new AtomicInteger();
+        try (Driftwood heap = Driftwood.connect(cluster.options().listener((kind, _, _) -> {
+            if (kind == CallListener.Kind.TRANSACTION) transactions.incrementAndGet();
+        }))) {
+            var map = HeapSortedMap.create(Schema.declare(heap, Row.class), Integer.class, Row.class);
+            cluster.node(2).kill();
+            cluster.node(3).kill();
+            transactions.set(0);
+            assertThrows(
+                    RefusedException.class,
+                    () -> map.load(IntStream.range(0, 4).mapToObj(key -> Map.entry(key, new Row(key))), _ -> {}));
+            // The listener is told on the loop, perhaps after the caller.
+            heap.after(Duration.ZERO).join();
+            assertEquals(1, transactions.get());
+        }
+    }
+}
