@@ -101,6 +101,19 @@ public final class Draft {
         return this;
     }
 
+    /** For the typed layer: its own arrays, which are not to be changed. */
+    public record Rows(
+            int type,
+            boolean isImmutable,
+            @Nullable Ref[] refs,
+            long[] longs,
+            byte[][] bytes,
+            Map<Integer, Draft> parts) {}
+
+    public Rows rows() {
+        return new Rows(type, flags == ObjectLayout.IMMUTABLE, refs, longs, blobs, parts);
+    }
+
     boolean hasParts() {
         return !parts.isEmpty();
     }

@@ -71,7 +71,7 @@ class AddedIndexTest {
     }
 
     @Test
-    void aWriterWhoseRecordWouldGiveOtherKeysIsRefused(Driftwood heap) {
+    void aRecordThatChangesItsComponentGivesNoIndexOtherKeys(Driftwood heap) {
         Schema plain = Schema.declare(heap, Crate.class);
         Schema rounding = Schema.declare(heap, Rounded.class);
         Index<Rounded, Integer> byRounded = Index.of("weight", Integer.class, Rounded::weight);
@@ -82,7 +82,12 @@ class AddedIndexTest {
                 var second = HeapMap.create(plain, String.class, Crate.class, BY_WEIGHT);
                 var secondUnaware = HeapMap.open(rounding, second.ref(), String.class, Rounded.class)) {
             assertThrows(DeclarationException.class, () -> firstUnaware.put(crates, "a", new Crate(1, 12)));
-            assertThrows(DeclarationException.class, () -> secondUnaware.put(rounded, "a", new Rounded(1, 12)));
+            second.put(crates, "a", new Crate(1, 12));
+            secondUnaware.put(rounded, "a", new Rounded(1, 23));
+            assertEquals(1, second.find(crates, BY_WEIGHT, Range.all()).count());
+            assertEquals(
+                    List.of(new Crate(1, 20)),
+                    second.find(crates, BY_WEIGHT, 20).map(HeapEntry::value).toList());
         }
     }
 

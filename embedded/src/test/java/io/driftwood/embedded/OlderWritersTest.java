@@ -15,7 +15,6 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
-import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
@@ -571,7 +570,7 @@ class OlderWritersTest {
     }
 
     @Test
-    void anIndexedValueKeepsItsFieldsAndAnIndexThatTheWriterLacksRefusesIt() {
+    void anIndexedValueKeepsItsFieldsAndItsKeyInAnIndexThatTheWriterLacks() {
         try (var map = HeapMap.create(newer, String.class, New.Crate.class, New.Crate.BY_OWNER);
                 var oldMap = HeapMap.open(older, map.ref(), String.class, Old.Crate.class, Old.Crate.BY_OWNER)) {
             map.put(now, "k", new New.Crate("Ann", "S-1"));
@@ -582,10 +581,10 @@ class OlderWritersTest {
                             .map(it -> it.value())
                             .toList());
 
-            HeapMap.open(newer, map.ref(), String.class, New.Crate.class, New.Crate.BY_OWNER, New.Crate.BY_SEAL)
-                    .close();
-            assertThrows(DeclarationException.class, () -> oldMap.put(old, "k", new Old.Crate("Cyd")));
-            assertEquals(new New.Crate("Bob", "S-1"), map.get(now, "k"));
+            var sealed = HeapMap.open(newer, map.ref(), String.class, New.Crate.class, New.Crate.BY_SEAL);
+            oldMap.put(old, "k", new Old.Crate("Cyd"));
+            var found = sealed.find(now, New.Crate.BY_SEAL, "S-1").map(it -> it.value());
+            assertEquals(List.of(new New.Crate("Cyd", "S-1")), found.toList());
         }
     }
 }

@@ -39,6 +39,23 @@ class PrefixRangesTest {
     }
 
     @Test
+    void aFurtherBoundNeverWidensARange(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Seat.class);
+        try (TypedScope scope = schema.scope();
+                var shows = HeapSortedMap.create(schema, String.class, Seat.class)) {
+            for (String show : SHOWS) shows.put(scope, show, new Seat(show, 0, 0));
+            Range<String> ham = Range.startingWith("ham");
+            for (Range<String> range : List.of(
+                    ham.andBelow("z"),
+                    ham.andAtMost("z"),
+                    Range.atLeast("ham").andBelow("han").andAtMost("han")))
+                assertEquals(
+                        SHOWS.subList(2, 6),
+                        shows.stream(scope, range).map(HeapEntry::key).toList());
+        }
+    }
+
+    @Test
     void recordsAreFoundByTheirFirstComponents(Driftwood heap) {
         Schema schema = Schema.declare(heap, Seat.class);
         try (TypedScope scope = schema.scope();

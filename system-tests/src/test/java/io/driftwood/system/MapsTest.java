@@ -455,10 +455,12 @@ class MapsTest extends SmallCluster {
         Index<Counter, Long> onMutable = Index.of("count", Long.class, Counter::count);
         assertThrows(DeclarationException.class, () -> HeapMap.create(schema, Long.class, Counter.class, onMutable));
         try (TypedScope scope = scope(0)) {
-            hashed("one-map", Cargo.BY_PORT).get(0).put(scope, 1, new Cargo(1, 2));
-            var changed = hashed("one-map", Index.of("port", Integer.class, Cargo::weight))
-                    .get(0);
+            var first = hashed("one-map", Cargo.BY_PORT).get(0);
+            Index<Cargo, Integer> byWeight = Index.of("port", Integer.class, Cargo::weight);
+            var changed = hashed("one-map", byWeight).get(0);
+            first.put(scope, 1, new Cargo(1, 2));
             assertThrows(DeclarationException.class, () -> changed.remove(scope, 1));
+            assertThrows(DeclarationException.class, () -> hashed("one-map", byWeight));
         }
     }
 

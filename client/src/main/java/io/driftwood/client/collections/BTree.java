@@ -62,6 +62,11 @@ final class BTree implements AutoCloseable {
         return TreeNode.draft(type, 0, Keys.FIRST, List.of(), Keys.END);
     }
 
+    /** What it has for a key that a {@link KeyCodec} has encoded. */
+    byte[] keyFor(byte[] encoded) {
+        return spread.inTree(encoded, root);
+    }
+
     /** Whether it has a few thousand keys at most, as last heard. */
     boolean isSmall() {
         return rootLevel.get() < 2;

@@ -6,7 +6,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.TypedScope;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class Damage {
         Ref indexed = Objects.requireNonNull(value).ref();
         TypedScope scope = map.scopeFor(reader);
         return CompletableFuture.completedFuture(new Source(scope))
-                .thenCompose(source -> map.lookUp(source, keyInMap(key), null))
+                .thenCompose(source -> map.lookUp(source, Index.keyInMap(key), null))
                 .thenApply(found -> !Objects.equals(indexed, found.value()))
                 .whenComplete((isSuspect, failure) -> scope.close());
     }
@@ -58,14 +57,10 @@ final class Damage {
         try (TypedScope scope = map.scopeFor(reader)) {
             scope.update(tx -> {
                 Ref indexed = valueOf(index, tx, key);
-                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, keyInMap(key))))
+                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))))
                     throw found("this index of the map");
             });
         }
-    }
-
-    private static byte[] keyInMap(byte[] inIndex) {
-        return Arrays.copyOfRange(inIndex, Index.inMapAt(inIndex), inIndex.length - Short.BYTES);
     }
 
     private static @Nullable Ref valueOf(BTree tree, Context context, byte[] key) {

@@ -11,7 +11,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
-import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,17 +176,15 @@ final class EntryWrites<V> {
 
             CompletableFuture<?> planIndexes() {
                 if (kept.isEmpty()) return Pace.DONE;
-                return decode(oldView, null)
-                        .thenAcceptBoth(
-                                decode(nextView, write.value().record()),
-                                (before, after) ->
-                                        edits = indexes.plan(tx, kept, write.key(), found.value(), before, after));
-            }
-
-            private CompletableFuture<@Nullable V> decode(@Nullable View view, @Nullable V otherwise) {
-                return view == null
-                        ? completedFuture(otherwise)
-                        : pace.snapshot(tx, view, type).<@Nullable V>thenApply(Snapshot::value);
+                Source source = new Source(tx);
+                return indexes.withNews(
+                        pace,
+                        tx,
+                        () -> pace.after(indexes.stored(source, oldView, null))
+                                .thenAcceptBoth(
+                                        pace.after(indexes.stored(source, nextView, draft)),
+                                        (before, after) ->
+                                                edits = indexes.plan(tx, write.key(), found, before, after)));
             }
 
             void makeValue() {

@@ -23,11 +23,9 @@ import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -68,7 +66,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private static final NavigableMap<byte[], TreeChanges.Change> NO_CHANGES = new TreeMap<>(Keys.ORDER);
 
-    final KeyCodec<K> codec;
+    private final KeyCodec<K> codec;
     private final Schema schema;
     private final Class<V> type;
     private final ReadPath valuePath;
@@ -122,7 +120,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                     OpenedMap::close);
             // Only here. A call that opens it again after an expiry must not build an index that was dropped since.
             try {
-                opened.get(scope).indexes().buildMissing(scope);
+                opened.get(scope).indexes().prepare(scope);
             } catch (RuntimeException e) {
                 opened.close();
                 throw e;
@@ -172,7 +170,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value) {
         Context context = Parts.forOneCall(caller);
         OpenedMap<V> parts = opened.get(context);
-        EntryWrite<V> write = new EntryWrite<>(encode(parts.tree(), key), condition, value, null);
+        EntryWrite<V> write = new EntryWrite<>(parts.tree().keyFor(codec.encode(key)), condition, value, null);
         blocking.checkMayBlock();
         return opened.name.<@Nullable Handle<V>>write(
                 context, under -> blocking.result(parts.writer().write(blocking, under, write)));
@@ -181,10 +179,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private CompletableFuture<@Nullable Handle<V>> writeAsync(
             Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value) {
         Context context = Parts.forOneCall(caller);
+        byte[] bytes = codec.encode(key);
         return Pace.<@Nullable Handle<V>>promise(opened.<@Nullable Handle<V>>with(
                 context,
                 parts -> writeAsync(
-                        context, parts, new EntryWrite<>(encode(parts.tree(), key), condition, value, null))));
+                        context, parts, new EntryWrite<>(parts.tree().keyFor(bytes), condition, value, null))));
     }
 
     private CompletableFuture<@Nullable Handle<V>> writeAsync(
@@ -228,39 +227,44 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** A copy of the key's value, or null if it has none. */
     public final @Nullable V get(Context context, K key) {
+        return valueAt(context, codec.encode(key));
+    }
+
+    private @Nullable V valueAt(Context context, byte[] key) {
         Snapshot<V> found = read(context, key, valuePath);
         return found == null ? null : found.value();
     }
 
     /** The value, its handle, and what it leads to. */
     public final @Nullable Snapshot<V> read(Context context, K key, Fetch<V> fetch) {
-        return read(context, key, fetch.path(type));
+        return read(context, codec.encode(key), fetch.path(type));
     }
 
-    private @Nullable Snapshot<V> read(Context caller, K key, ReadPath path) {
+    private @Nullable Snapshot<V> read(Context caller, byte[] key, ReadPath path) {
         Context context = Parts.forOneCall(caller);
         OpenedMap<V> parts = opened.get(context);
-        byte[] bytes = encode(parts.tree(), key);
+        byte[] bytes = parts.tree().keyFor(key);
         blocking.checkMayBlock();
         return opened.name.<@Nullable Snapshot<V>>read(
                 context, () -> blocking.result(parts.reader().read(blocking, context, bytes, path)));
     }
 
     public final CompletableFuture<@Nullable V> getAsync(Context context, K key) {
-        return Pace.<@Nullable V>promise(readAsync(context, key, valuePath)
+        return Pace.<@Nullable V>promise(readAsync(context, codec.encode(key), valuePath)
                 .<@Nullable V>thenApply(found -> found == null ? null : found.value()));
     }
 
     public final CompletableFuture<@Nullable Snapshot<V>> readAsync(Context context, K key, Fetch<V> fetch) {
-        return Pace.<@Nullable Snapshot<V>>promise(readAsync(context, key, fetch.path(type)));
+        return Pace.<@Nullable Snapshot<V>>promise(readAsync(context, codec.encode(key), fetch.path(type)));
     }
 
-    private CompletableFuture<@Nullable Snapshot<V>> readAsync(Context caller, K key, ReadPath path) {
+    private CompletableFuture<@Nullable Snapshot<V>> readAsync(Context caller, byte[] key, ReadPath path) {
         Context context = Parts.forOneCall(caller);
         return opened.<@Nullable Snapshot<V>>with(
                 context,
                 parts -> opened.name.<@Nullable Snapshot<V>>readAsync(
-                        context, () -> parts.reader().read(async, context, encode(parts.tree(), key), path)));
+                        context,
+                        () -> parts.reader().read(async, context, parts.tree().keyFor(key), path)));
     }
 
     /**
@@ -268,17 +272,18 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      * one. In a scope each is of an instant of its own: use a transaction for a snapshot.
      */
     public final Map<K, V> getAll(Context context, Collection<? extends K> keys) {
-        return blocking.result(many(blocking, opened.get(context)).getAll(context, List.copyOf(keys), valuePath));
+        return blocking.result(
+                many(blocking, opened.get(context)).getAll(context, ManyKeys.keyed(codec, keys), valuePath));
     }
 
     public final CompletableFuture<Map<K, V>> getAllAsync(Context context, Collection<? extends K> keys) {
-        List<K> asked = List.copyOf(keys);
+        List<ManyKeys.Keyed<K>> asked = ManyKeys.keyed(codec, keys);
         return Pace.promise(opened.with(context, parts -> many(async, parts).getAll(context, asked, valuePath)));
     }
 
     private ManyKeys<K, V> many(Pace pace, OpenedMap<V> parts) {
         if (pace.blocks()) pace.checkMayBlock();
-        return new ManyKeys<>(pace, parts, opened.name, key -> encode(parts.tree(), key));
+        return new ManyKeys<>(pace, parts, opened.name);
     }
 
     /** The value's object, without reading it. */
@@ -292,14 +297,15 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** Watches a key's value, which is null while it has none. A change in place counts too. */
     public final Watch<@Nullable V> watch(K key) {
-        Watch<@Nullable V> watch = schema.<@Nullable V>watch(tx -> get(tx, key));
+        byte[] bytes = codec.encode(key);
+        Watch<@Nullable V> watch = schema.<@Nullable V>watch(tx -> valueAt(tx, bytes));
         watches.add(watch);
         return watch;
     }
 
     private Lookup lookUp(Context context, K key) {
         OpenedMap<V> parts = opened.get(context);
-        byte[] bytes = encode(parts.tree(), key);
+        byte[] bytes = parts.tree().keyFor(codec.encode(key));
         return opened.name.read(context, () -> parts.tree().await(parts.reader().lookUp(context, bytes, null)));
     }
 
@@ -330,7 +336,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return write(context, key, EntryWrite.ALWAYS, EntryWrite.Value.at(null));
     }
 
-    /** Leave any array or list in the value as it is until the future has completed. Calls in flight together take effect in any order. */
+    /** The key and the value are copied before it returns. Calls in flight together take effect in any order. */
     public final CompletableFuture<@Nullable Handle<V>> putAsync(Context context, K key, V value) {
         return writeAsync(context, key, EntryWrite.ALWAYS, EntryWrite.Value.of(copyOf(value)));
     }
@@ -352,12 +358,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      * of its own, so a failure after any has gone in is a {@link io.driftwood.client.PartlyDoneException}.
      */
     public final void putAll(Context context, Map<? extends K, ? extends V> entries) {
-        blocking.result(many(blocking, opened.get(context)).putAll(context, entries));
+        List<ManyKeys.Keyed<V>> given = ManyKeys.<K, V>keyed(codec, entries.entrySet().stream(), value -> value)
+                .toList();
+        blocking.result(many(blocking, opened.get(context)).putAll(context, given));
     }
 
     public final CompletableFuture<Void> putAllAsync(Context context, Map<? extends K, ? extends V> entries) {
-        Map<K, V> given = new LinkedHashMap<>(entries);
-        given.replaceAll((key, value) -> copyOf(value));
+        List<ManyKeys.Keyed<V>> given = ManyKeys.<K, V>keyed(codec, entries.entrySet().stream(), this::copyOf)
+                .toList();
         return Pace.promise(opened.with(context, parts -> many(async, parts).putAll(context, given)));
     }
 
@@ -375,10 +383,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     final long load(
             Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
         return many(blocking, opened.get(null))
-                .load(
-                        entries.map(entry -> new SimpleImmutableEntry<K, V>(entry.getKey(), copyOf(entry.getValue()))),
-                        progress,
-                        maxRunBytes);
+                .load(ManyKeys.<K, V>keyed(codec, entries, this::copyOf), progress, maxRunBytes);
     }
 
     /** Null, as either value, means that the key is absent. */
@@ -412,7 +417,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Context context = Parts.forOneCall(caller);
         if (context instanceof TypedScope scope && !field.readsBeforeSetting(value)) {
             BTree tree = opened.get(scope).tree();
-            byte[] bytes = encode(tree, key);
+            byte[] bytes = tree.keyFor(codec.encode(key));
             Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
             try {
                 return opened.name.write(scope, under -> {
@@ -502,7 +507,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** What is left of a slice once it has given this key, which need not be in the map any more. */
     public final Slice after(Slice slice, K key) {
         BTree tree = opened.get(null).tree();
-        return slice.after(tree, encode(tree, key));
+        return slice.after(tree, tree.keyFor(codec.encode(key)));
     }
 
     /** The entries whose values have this key in an index. */
@@ -512,28 +517,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        OpenedMap<V> parts = opened.get(context);
-        Scan.Bounds bounds = range.encode(index.codec);
-        Scan scan = scan(ready(context, parts, index), context, bounds, valuePath);
-        // Another program may have built it again, which this one finds out only by meeting the old one.
-        if (scan.beginsAtDroppedLeaf()) scan = scan(ready(context, parts, index), context, bounds, valuePath);
-        BTree searched = scan.tree;
-        return scan.stream(
-                item -> Damage.isSuspect(parts.tree(), item.source(), item.key(), item.value()), (item, isSuspect) -> {
-                    if (isSuspect) Damage.ruleOutInIndex(parts.tree(), searched, item.source(), item.key());
-                    return entry(item, Index.inMapAt(item.key()));
-                });
-    }
-
-    private Merger ready(Context context, OpenedMap<V> parts, Index<V, ?> index) {
-        try {
-            return parts.indexes().ready(context, index);
-        } catch (DeclarationException notThere) {
-            // B9. That may be true only of a map that has been deleted.
-            return opened.name.read(context, () -> {
-                throw notThere;
-            });
-        }
+        return new IndexSearch<>(opened.get(context), opened.name, context, index, range)
+                .run(
+                        (tree, bounds) -> scan(tree, context, bounds, valuePath),
+                        item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
@@ -587,9 +574,5 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** For a write that goes on while its caller does, who may fill the same array for the next. */
     private V copyOf(V value) {
         return Schema.copyOf(type, EntryWrite.Value.of(value).requireRecord());
-    }
-
-    private byte[] encode(BTree tree, K key) {
-        return spread.encode(codec, key, tree);
     }
 }

@@ -41,6 +41,6 @@ public final class HeapSortedMap<K, V> extends HeapMap<K, V> {
 
     /** As {@link #stream(Context)}, for some of the keys. In a transaction, no key can enter the range unseen. */
     public Stream<HeapEntry<K, V>> stream(Context context, Range<K> range) {
-        return stream(context, range.encode(codec));
+        return stream(context, range.bounds());
     }
 }

@@ -5,9 +5,8 @@ import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Field;
 import io.driftwood.wire.Writer;
 import java.io.Serializable;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableSet;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The heap knows it by its name. Its function must depend on nothing but the value, and be the same in every program: to
  * change it, use another name. If the function is a record's accessor, as the first is, and the record's own code
  * does not change that component, the heap remembers which. Then even programs
- * that have never heard of the index keep it up to date, so it can be added while they run.
+ * that have never heard of the index keep it up to date, so it can be added while they run. Any other function is given each value
+ * as it is stored, and not the record that was put.
  */
 public final class Index<V, I> {
     final String name;
@@ -75,29 +75,6 @@ public final class Index<V, I> {
                 true);
     }
 
-    /** For a program that has not declared it. Null if its own values have no such component, or that can't be a key, or they change it. */
-    static <V> @Nullable Index<V, ?> ofComponent(String name, Class<V> type, String component) {
-        if (!type.isRecord()) return null;
-        for (RecordComponent each : type.getRecordComponents()) {
-            if (!Declaration.nameOf(each).equals(component)) continue;
-            try {
-                Index<V, ?> index = ofAccessor(
-                        name, MethodType.methodType(each.getType()).wrap().returnType(), each.getAccessor());
-                return StoredComponents.isGivenAsStored(each) ? index : null;
-            } catch (DeclarationException hasChangedItsType) {
-                return null;
-            }
-        }
-        return null;
-    }
-
-    private static <V, I> Index<V, I> ofAccessor(String name, Class<I> keyType, Method accessor) {
-        accessor.setAccessible(true);
-        Function<V, @Nullable I> key =
-                value -> keyType.cast(KeyCodec.reflect(accessor.getDeclaringClass(), () -> accessor.invoke(value)));
-        return of(name, keyType, key);
-    }
-
     /** A value is found by each of its keys. */
     public static <V, I> Index<V, I> ofEach(
             String name, Class<I> keyType, Function<V, ? extends Collection<? extends @Nullable I>> keys) {
@@ -112,17 +89,29 @@ public final class Index<V, I> {
         return new Index<>(name, codec, keys, component, false);
     }
 
-    /** Each is the value's key in the index, then its key in the map, and the length of that. */
-    NavigableSet<byte[]> treeKeys(@Nullable V value, byte[] inMap) {
+    boolean isOfAnotherComponent(Index<?, ?> other) {
+        return component != null && other.component != null && !component.equals(other.component);
+    }
+
+    /** What its function gives, each as a {@link #treeKey}. */
+    NavigableSet<byte[]> treeKeys(V value, byte[] inMap) {
         NavigableSet<byte[]> all = new TreeSet<>(Keys.ORDER);
-        if (value == null) return all;
-        for (I key : keys.apply(value)) {
-            if (key == null) continue;
-            Writer out = new Writer().u8(0);
-            codec.write(key, out);
-            all.add(out.raw(inMap, 0, inMap.length).u16(inMap.length).toArray());
-        }
+        for (I key : keys.apply(value)) if (key != null) all.add(treeKey(codec.encode(key), inMap));
         return all;
+    }
+
+    /** A value's key in the index, then its key in the map, and the length of that. */
+    static byte[] treeKey(byte[] key, byte[] inMap) {
+        return new Writer()
+                .u8(0)
+                .raw(key, 0, key.length)
+                .raw(inMap, 0, inMap.length)
+                .u16(inMap.length)
+                .toArray();
+    }
+
+    static byte[] keyInMap(byte[] treeKey) {
+        return Arrays.copyOfRange(treeKey, inMapAt(treeKey), treeKey.length - Short.BYTES);
     }
 
     /** Where the key in the map begins. */

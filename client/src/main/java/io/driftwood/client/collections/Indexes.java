@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DamagedException;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
@@ -12,18 +13,21 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.StoredRecord;
+import io.driftwood.client.typed.StoredRecords;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
-import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +36,10 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>B7. An index is dropped a leaf at a time too, and kept up until the last. A reader that meets such a leaf fails.
  *       The first leaf goes first, and so says that a drop has begun.
  *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
+ *   <li>B11. A value's keys follow from its stored fields alone: see {@link IndexKeys}.
  * </ul>
  */
 final class Indexes<V> implements AutoCloseable {
@@ -57,12 +63,6 @@ final class Indexes<V> implements AutoCloseable {
 
     /** B6: another. */
     static final long BUILDING = 2;
-
-    /** In a declaration, in place of a component: only programs know how to find the keys. */
-    private static final String FUNCTION = "?";
-
-    /** The name, the component and the keys' type. Earlier releases left out the second. */
-    private static final Pattern DECLARATION = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
 
     /** The header's long: a bit for each index that is ready. */
     private static final int READY = 0;
@@ -75,7 +75,12 @@ final class Indexes<V> implements AutoCloseable {
     private final Ref header;
     private final BTree map;
     private final Class<V> type;
+    private final String typeName;
+    private final StoredRecords records;
     private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
+
+    /** The keys of each that is declared, for as long as the heap does not have it. */
+    private final List<IndexKeys<V>> unbuilt;
 
     /** By number. */
     private final List<Stored<V>> stored = new CopyOnWriteArrayList<>();
@@ -83,20 +88,23 @@ final class Indexes<V> implements AutoCloseable {
     private volatile long readyBits;
     private volatile long droppedBits;
 
+    /** Those whose functions need no {@link IndexSample} any more. */
+    private final AtomicLong sampledBits = new AtomicLong();
+
     /**
      * @param merger null if it had been dropped when this program first heard of it
-     * @param index null if this program can't work out its keys
+     * @param keys null if this program can't work them out
      * @param isOfEarlierRelease whether it was begun without the tag {@link #BUILDING}, so that no build can finish it
      */
     private record Stored<V>(
             long bit,
             String name,
             @Nullable Merger merger,
-            @Nullable Index<V, ?> index,
+            @Nullable IndexKeys<V> keys,
             boolean isOfEarlierRelease) {}
 
-    /** An index that a write has to keep. */
-    record Kept<V>(Index<V, ?> index, Merger merger) {}
+    /** An index that this program can keep up. */
+    record Kept<V>(IndexKeys<V> keys, Merger merger) {}
 
     Indexes(Schema schema, Scope kept, Ref header, Merger map, Class<V> type, List<Index<V, ?>> indexes) {
         this.schema = schema;
@@ -104,12 +112,15 @@ final class Indexes<V> implements AutoCloseable {
         this.header = header;
         this.map = map.tree;
         this.type = type;
+        typeName = Declaration.nameOf(type);
+        records = new StoredRecords(schema);
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
                     + " or a change to a value's field would leave them out of date");
         for (Index<V, ?> index : indexes)
             if (declared.put(index.name, index) != null)
                 throw new DeclarationException("two indexes are both called " + index);
+        unbuilt = indexes.stream().map(index -> IndexKeys.unbuilt(index, type)).toList();
     }
 
     private static boolean isImmutable(Class<?> type) {
@@ -117,8 +128,28 @@ final class Indexes<V> implements AutoCloseable {
         return type.isAnnotationPresent(Immutable.class);
     }
 
+    /** Refuses a declared index that is shown not to be the heap's, and builds those that are missing. */
+    void prepare(TypedScope scope) {
+        TypedScope forAll = scope.forOneCall();
+        for (String name : declared.keySet()) sample(forAll, named(name));
+        buildMissing(scope);
+    }
+
+    private boolean needsSample(Stored<V> index) {
+        return index.keys != null && !index.keys.isProven() && (sampledBits.get() & index.bit) == 0;
+    }
+
+    private void sample(TypedScope scope, @Nullable Stored<V> index) {
+        if (index == null || index.merger == null || index.keys == null || !needsSample(index)) return;
+        if (new IndexSample(scope, records, map, index.merger.tree, index.keys).check(isReady(index))) trust(index);
+    }
+
+    private void trust(Stored<V> index) {
+        sampledBits.updateAndGet(bits -> bits | index.bit);
+    }
+
     /** Builds those that are declared and not ready, or finishes what another program began. */
-    void buildMissing(TypedScope scope) {
+    private void buildMissing(TypedScope scope) {
         List<Index<V, ?>> wanted =
                 declared.values().stream().filter(index -> index.isBuiltAtOpen).toList();
         List<Stored<V>> halfDropped = wanted.stream()
@@ -173,24 +204,11 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     private Stored<V> learn(int number, @Nullable Ref root, View header) {
-        Matcher declaration = DECLARATION.matcher(header.getString(number + 1));
-        Parts.expect(header, declaration.matches(), "a map");
-        String name = declaration.group(1);
-        String component = declaration.group(2);
-        String keys = declaration.group(3);
-        if (root == null) return new Stored<>(1L << number, name, null, null, false);
-        Index<V, ?> index = declared.get(name);
-        if (index != null && !index.codec.matches(keys))
-            throw new DeclarationException("the heap has the index '" + name + " by " + keys + "', not '"
-                    + declarationOf(index) + "'" + index.codec.advice());
-        if (index == null && component != null) index = Index.ofComponent(name, type, component);
+        IndexDeclaration heaps = IndexDeclaration.in(header, number + 1);
+        if (root == null) return new Stored<>(1L << number, heaps.name(), null, null, false);
+        IndexKeys<V> keys = IndexKeys.of(heaps, declared.get(heaps.name()), type);
         Merger merger = new Merger(new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS));
-        return new Stored<>(
-                1L << number,
-                name,
-                merger,
-                index != null && index.codec.matches(keys) ? index : null,
-                component == null);
+        return new Stored<>(1L << number, heaps.name(), merger, keys, heaps.isOfEarlierRelease());
     }
 
     private static String declarationOf(Index<?, ?> index) {
@@ -219,25 +237,63 @@ final class Indexes<V> implements AutoCloseable {
         return droppedBits;
     }
 
-    /** The tree to search. */
-    Merger ready(Context caller, Index<V, ?> index) {
+    /** The one to search. */
+    Kept<V> ready(Context caller, Index<V, ?> index) {
         Index<V, ?> opened = declared.get(index.name);
-        if (opened == null || !declarationOf(opened).equals(declarationOf(index)))
+        if (opened == null || !declarationOf(opened).equals(declarationOf(index)) || opened.isOfAnotherComponent(index))
             throw new DeclarationException("the map was not opened with the index " + declarationOf(index));
         Stored<V> known = named(index.name);
         if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf)
             reload(caller);
         Stored<V> found = named(index.name);
-        if (found == null || found.merger == null || !isReady(found))
+        if (found == null || found.merger == null || found.keys == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
-        return found.merger;
+        // It was empty, or not there, when the map was opened. The search needs the rest of its time.
+        if (needsSample(found)) {
+            Duration patience = new Source(caller).deadline().dividedBy(4);
+            try (TypedScope scope = schema.in(schema.heap().scope(patience).forOneCall())) {
+                sample(scope, found);
+            }
+        }
+        return new Kept<>(found.keys, found.merger);
+    }
+
+    /** Whether the map was opened as one record, and this value is known to be of another. */
+    boolean isOfAnotherRecord(Context caller, View value) {
+        if (!type.isRecord()) return false;
+        if (records.nameOf(value.type()) == null) map.await(catchUp(caller));
+        String name = records.nameOf(value.type());
+        return name != null && !name.equals(typeName);
+    }
+
+    private CompletableFuture<Void> catchUp(Context caller) {
+        Scope scope = Parts.scopeFor(schema.heap(), caller);
+        return reloadAsync(caller)
+                .thenCompose(done -> records.readDeclarations(scope))
+                .whenComplete((done, failure) -> scope.close());
+    }
+
+    /** Takes a step that works out keys. It may fail only for want of news: of a component that was added, or an index that was dropped. */
+    <T> CompletableFuture<T> withNews(Pace pace, Context caller, Supplier<CompletableFuture<T>> step) {
+        CompletableFuture<T> first = pace.after(Pace.DONE.thenCompose(now -> step.get()));
+        return first.exceptionallyCompose(failure -> Parts.cause(failure) instanceof DeclarationException
+                        || Parts.cause(failure) instanceof WrongTypeException
+                ? pace.after(catchUp(caller)).thenCompose(done -> step.get())
+                : first);
+    }
+
+    /** A value as it is stored, or as it will be. With neither it gives null. */
+    CompletableFuture<@Nullable StoredRecord> stored(Source source, @Nullable View object, @Nullable Draft draft) {
+        if (object != null) return records.of(object, source::read).<@Nullable StoredRecord>thenApply(same -> same);
+        if (draft != null) return records.of(draft, source::read).<@Nullable StoredRecord>thenApply(same -> same);
+        return completedFuture(null);
     }
 
     /** Reads the header again, unless it can keep every index whose bit is among these. */
     CompletableFuture<Void> learnOf(Context caller, long tags) {
         for (long bits = tags & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
-            if (number >= stored.size() || stored.get(number).index == null) return reloadAsync(caller);
+            if (number >= stored.size() || stored.get(number).keys == null) return reloadAsync(caller);
         }
         return Pace.DONE;
     }
@@ -249,11 +305,10 @@ final class Indexes<V> implements AutoCloseable {
             int number = Long.numberOfTrailingZeros(bits);
             Stored<V> each = stored.get(number);
             if (each.merger == null || isDropped(each)) continue;
-            Index<V, ?> index = each.index;
-            if (index == null)
+            if (each.keys == null)
                 throw new DeclarationException("the map has an index called " + each.name
                         + ". To write to it, open it with that index, or drop the index");
-            all.add(new Kept<>(index, each.merger));
+            all.add(new Kept<>(each.keys, each.merger));
         }
         return all;
     }
@@ -264,7 +319,7 @@ final class Indexes<V> implements AutoCloseable {
             TreeChanges changes,
             byte[] key,
             CompletableFuture<Lookup> found,
-            @Nullable Ref expected,
+            Predicate<@Nullable Ref> isExpected,
             boolean goes) {
         /** Whether another call of the body has changed the key since this one looked it up. */
         boolean isOvertaken() {
@@ -274,18 +329,19 @@ final class Indexes<V> implements AutoCloseable {
 
     /** Begins to look up the keys that must change for an entry to go from one value to another. */
     List<Edit> plan(
-            TypedTransaction tx,
-            List<Kept<V>> indexes,
-            byte[] inMap,
-            @Nullable Ref oldRef,
-            @Nullable V old,
-            @Nullable V next) {
-        checkSize(List.of(), countable(), next, inMap, 0);
+            TypedTransaction tx, byte[] inMap, Lookup found, @Nullable StoredRecord old, @Nullable StoredRecord next) {
+        List<Kept<V>> indexes = of(found.tag());
+        Map<IndexKeys<V>, NavigableSet<byte[]>> added = new LinkedHashMap<>();
+        for (Kept<V> each : indexes) added.put(each.keys, each.keys.toAdd(next, inMap));
+        checkSize(added, next, inMap, 0);
+        // Only an earlier release let a mutable value in, and it may have changed since.
+        boolean mayBeMissing = old != null && !old.isImmutable();
+        Predicate<@Nullable Ref> isOld = value -> mayBeMissing || Objects.equals(value, found.value());
         List<Edit> edits = new ArrayList<>();
         for (Kept<V> each : indexes) {
             TreeChanges changes = TreeChanges.of(each.merger, tx);
-            NavigableSet<byte[]> before = each.index.treeKeys(old, inMap);
-            NavigableSet<byte[]> after = each.index.treeKeys(next, inMap);
+            NavigableSet<byte[]> before = each.keys.toRemove(old, inMap);
+            NavigableSet<byte[]> after = Objects.requireNonNull(added.get(each.keys));
             NavigableSet<byte[]> both = new TreeSet<>(before);
             both.addAll(after);
             for (byte[] key : both)
@@ -294,21 +350,23 @@ final class Indexes<V> implements AutoCloseable {
                         changes,
                         key,
                         changes.lookUp(key, null),
-                        before.contains(key) ? oldRef : null,
+                        before.contains(key) ? isOld : Objects::isNull,
                         !after.contains(key)));
         }
         return edits;
     }
 
     /**
-     * B8. It counts some keys that are known already, and those in these indexes. The keys in any others can't be
+     * B8. It counts some keys that are known already, and those that it can work out. The keys in any others can't be
      * counted, so a build beside them has only a share of the limits. All such shares come to less than the limits over
      * again, and a removal may be twice the limits, as a replacement is.
      */
     private void checkSize(
-            Collection<byte[]> known, List<Index<V, ?>> indexes, @Nullable V value, byte[] inMap, int undeclared) {
-        List<byte[]> keys = new ArrayList<>(known);
-        for (Index<V, ?> index : indexes) keys.addAll(index.treeKeys(value, inMap));
+            Map<IndexKeys<V>, NavigableSet<byte[]>> known, @Nullable StoredRecord value, byte[] inMap, int undeclared) {
+        if (value == null) return;
+        List<byte[]> keys = new ArrayList<>();
+        known.values().forEach(keys::addAll);
+        for (IndexKeys<V> index : countable()) if (!known.containsKey(index)) keys.addAll(index.toCount(value, inMap));
         long bytes = 0;
         for (byte[] key : keys) bytes += key.length;
         if (keys.size() > Limit.INDEX_KEYS.max())
@@ -321,10 +379,10 @@ final class Indexes<V> implements AutoCloseable {
                     + " indexes that the map was not opened with. Open it with those too, or drop them first");
     }
 
-    private List<Index<V, ?>> countable() {
-        List<Index<V, ?>> all = new ArrayList<>(declared.values());
-        for (Stored<V> each : stored)
-            if (each.index != null && !isDropped(each) && !declared.containsKey(each.name)) all.add(each.index);
+    private List<IndexKeys<V>> countable() {
+        List<IndexKeys<V>> all = new ArrayList<>();
+        for (IndexKeys<V> index : unbuilt) if (named(index.heaps.name()) == null) all.add(index);
+        for (Stored<V> each : stored) if (each.keys != null && !isDropped(each)) all.add(each.keys);
         return all;
     }
 
@@ -332,16 +390,21 @@ final class Indexes<V> implements AutoCloseable {
     private int countUndeclared(Context caller, long tag) {
         if (Long.SIZE - Long.numberOfLeadingZeros(tag) > stored.size()) reload(caller);
         return (int) stored.stream()
-                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && each.index == null)
+                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && each.keys == null)
                 .count();
     }
 
     /** B8: for a write that was too much for a request. Returns whether it may be less now. */
-    boolean makeLighter(TypedScope scope, List<Kept<V>> indexes, byte[] inMap, @Nullable V old, @Nullable V next) {
+    boolean makeLighter(
+            TypedScope scope,
+            List<Kept<V>> indexes,
+            byte[] inMap,
+            @Nullable StoredRecord old,
+            @Nullable StoredRecord next) {
         Map<Merger, NavigableSet<byte[]>> keys = new LinkedHashMap<>();
         for (Kept<V> each : indexes) {
-            NavigableSet<byte[]> both = each.index.treeKeys(old, inMap);
-            both.addAll(each.index.treeKeys(next, inMap));
+            NavigableSet<byte[]> both = each.keys.toRemove(old, inMap);
+            both.addAll(each.keys.toAdd(next, inMap));
             keys.put(each.merger, both);
         }
         int count = keys.values().stream().mapToInt(NavigableSet::size).sum();
@@ -362,12 +425,11 @@ final class Indexes<V> implements AutoCloseable {
     void checkFound(List<Edit> edits) {
         for (Edit edit : edits) {
             if (edit.found.join().tag() == BUILDING
-                    || Objects.equals(edit.found.join().value(), edit.expected)) continue;
-            String what = "the index " + edit.of.index + " does not have the keys that its function gives. ";
-            if (schema.heap().hasHadLoss())
-                throw new DamagedException(what + "A salvage may have lost writes to it or its map: drop the index, and"
-                        + " open the map again to build it anew. If the function has been changed, use another name");
-            throw new DeclarationException(what + "If that has been changed, drop the index, and use another name");
+                    || edit.isExpected.test(edit.found.join().value())) continue;
+            if (!schema.heap().hasHadLoss()) throw edit.of.keys.mismatch();
+            throw new DamagedException("the index " + edit.of.keys + " does not have the keys that its function gives."
+                    + " A salvage may have lost writes to it or its map: drop the index, and"
+                    + " open the map again to build it anew. If the function has been changed, use another name");
         }
     }
 
@@ -382,17 +444,22 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     private boolean build(Index<V, ?> index) {
-        inTransaction(tx -> register(tx, index));
+        boolean isOwn;
+        try (TypedScope scope = schema.scope()) {
+            isOwn = scope.transact(tx -> register(tx.raw(), index));
+        }
         reload();
         Stored<V> target = named(index.name);
-        if (target == null || target.merger == null) return false;
+        if (target == null || target.merger == null || target.keys == null) return false;
+        if (isOwn) trust(target);
+        IndexKeys<V> keys = target.keys;
         ReadPath valuePath = Fetch.<V>alone().path(type);
         new IndexBuild(
                         map,
                         valuePath,
                         target.merger,
                         target.bit,
-                        (source, leaf) -> entriesOf(index, source, leaf, valuePath))
+                        (source, leaf) -> entriesOf(keys, source, leaf, valuePath))
                 .run();
         inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
         reload();
@@ -400,27 +467,30 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */
-    private List<TreeNode.Entry> entriesOf(Index<V, ?> index, Source source, TreeNode leaf, ReadPath valuePath) {
+    private List<TreeNode.Entry> entriesOf(IndexKeys<V> index, Source source, TreeNode leaf, ReadPath valuePath) {
         int undeclared = countUndeclared(source.context(), leaf.tag());
-        List<Index<V, ?>> others = countable();
-        others.remove(index);
+        Pace pace = new Pace(schema.heap(), true);
         List<TreeNode.Entry> entries = new ArrayList<>(leaf.size());
         for (int i = 0; i < leaf.size(); i++) {
             View came = leaf.page().came(i);
             View view = came != null ? came : map.await(source.value(leaf.page(), i, valuePath));
-            HeapEntry<byte[], V> entry = source.entry(leaf.key(i), view, type);
-            NavigableSet<byte[]> keys = index.treeKeys(entry.value(), entry.key());
-            checkSize(keys, others, entry.value(), entry.key(), undeclared);
-            for (byte[] key : keys)
-                entries.add(new TreeNode.Entry(key, entry.handle().ref()));
+            byte[] inMap = leaf.key(i);
+            NavigableSet<byte[]> keys = pace.result(withNews(pace, source.context(), () -> {
+                StoredRecord value = pace.result(records.of(view, source::read));
+                NavigableSet<byte[]> own = index.toAdd(value, inMap);
+                checkSize(Map.of(index, own), value, inMap, undeclared);
+                return completedFuture(own);
+            }));
+            for (byte[] key : keys) entries.add(new TreeNode.Entry(key, view.ref()));
         }
         return entries;
     }
 
-    private void register(Transaction tx, Index<V, ?> index) {
+    /** Returns false if another program has done so. */
+    private boolean register(Transaction tx, Index<V, ?> index) {
         View now = tx.read(header);
         learn(now);
-        if (named(index.name) != null) return;
+        if (named(index.name) != null) return false;
         int field = now.refCount();
         if (field > Limit.MAP_INDEXES.max()) throw new BadArgumentException(Limit.MAP_INDEXES.reached());
         tx.grow(header, field + 1, 1, field + 1);
@@ -429,9 +499,8 @@ final class Indexes<V> implements AutoCloseable {
                 field,
                 tx.create(
                         Place.anywhere(), TreeNode.draft(Parts.INDEX_NODE, BUILDING, Keys.FIRST, List.of(), Keys.END)));
-        String declaration = index.name + " from " + Objects.requireNonNullElse(index.component, FUNCTION) + " by "
-                + index.codec.declaration();
-        tx.setBytes(header, field, declaration.getBytes(StandardCharsets.UTF_8));
+        tx.setBytes(header, field, IndexDeclaration.of(index, type).toBytes());
+        return true;
     }
 
     boolean drop(String name) {

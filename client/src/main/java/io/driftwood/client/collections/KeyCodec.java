@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Handle;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -51,6 +53,8 @@ import java.util.stream.Stream;
 record KeyCodec<K>(
         Class<K> type, String name, String meaning, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
     static final int MAX_BYTES = Limit.MAP_KEY_BYTES.max();
+
+    static final String NO_NULLS = "neither a key nor any part of one can be null";
 
     /** A string ends with 0 and 1, and a 0 within it is followed by 255. */
     private static final int END_BYTES = 2;
@@ -100,6 +104,23 @@ record KeyCodec<K>(
                             UUID::new))
             .collect(Collectors.toMap(KeyCodec::type, codec -> codec));
 
+    private static final ClassValue<KeyCodec<?>> OF_INSTANCES = new ClassValue<>() {
+        @Override
+        protected KeyCodec<?> computeValue(Class<?> type) {
+            // An enum's constant may have a class of its own, and BigDecimal is not final.
+            for (Class<?> above = type; above != null; above = above.getSuperclass())
+                if (above.isEnum() || SIMPLE.containsKey(above)) return find(above, true);
+            return find(type, true);
+        }
+    };
+
+    /** For a key that is given before its map or index is. */
+    static byte[] encodeAlone(Object key) {
+        // What is kept for one of the JDK's classes would keep this library's class loader alive.
+        KeyCodec<?> simple = SIMPLE.get(key.getClass());
+        return (simple != null ? simple : OF_INSTANCES.get(key.getClass())).encodeAny(key);
+    }
+
     static <K> KeyCodec<K> of(Class<K> type) {
         return find(type, false).as(type);
     }
@@ -121,6 +142,11 @@ record KeyCodec<K>(
             });
         throw new DeclarationException("a key cannot be a " + type.getName() + ", only a String, a byte[], a number, "
                 + "an enum, a UUID, a date, a time, or a record of those");
+    }
+
+    /** The simple type that has this {@link #name}. */
+    static Optional<KeyCodec<?>> named(String name) {
+        return SIMPLE.values().stream().filter(codec -> codec.name.equals(name)).findAny();
     }
 
     static Stream<Class<?>> enumsIn(Class<?> type) {
@@ -153,7 +179,7 @@ record KeyCodec<K>(
         return out.toArray();
     }
 
-    private static void checkLength(int written) {
+    static void checkLength(int written) {
         int length = written - END_BYTES;
         if (length > MAX_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(length));
     }
@@ -175,6 +201,16 @@ record KeyCodec<K>(
                 : ". If a key's type or component was only renamed or moved, give it its old name with @HeapName";
     }
 
+    byte[] encode(K key) {
+        Writer out = new Writer();
+        write(key, out);
+        return out.toArray();
+    }
+
+    byte[] encodeAny(Object key) {
+        return encode(type.cast(key));
+    }
+
     void write(K key, Writer out) {
         int start = out.length();
         writeAny(key, out);
@@ -192,7 +228,7 @@ record KeyCodec<K>(
     }
 
     private void writeAny(Object key, Writer out) {
-        if (key == null) throw new NullPointerException("neither a key nor any part of one can be null");
+        if (key == null) throw new NullPointerException(NO_NULLS);
         writer.accept(type.cast(key), out);
     }
 
@@ -242,12 +278,12 @@ record KeyCodec<K>(
         return simple(type, writer, in -> from.apply(first.reader.apply(in), second.reader.apply(in)));
     }
 
-    private static long toSortable(double key) {
+    static long toSortable(double key) {
         long bits = Double.doubleToLongBits(key);
         return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
     }
 
-    private static double fromSortable(long bits) {
+    static double fromSortable(long bits) {
         return Double.longBitsToDouble(bits < 0 ? bits ^ Long.MAX_VALUE : bits);
     }
 
@@ -309,7 +345,9 @@ record KeyCodec<K>(
                 in -> {
                     String name = STRING.reader.apply(in);
                     K constant = byName.get(name);
-                    if (constant == null) throw new DeclarationException(type.getName() + " has no constant " + name);
+                    if (constant == null)
+                        throw new WrongTypeException(
+                                "a key holds " + name + ", which this program's " + type.getSimpleName() + " lacks");
                     return constant;
                 });
     }

@@ -9,40 +9,53 @@ import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedTransaction;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call on many keys of a map. In a scope it goes through them a round at a time, so that it never fills the client's queues. */
-record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]> encoder) {
+record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
     private static final int MAX_ROUND_KEYS = 2048;
 
-    CompletableFuture<Map<K, V>> getAll(Context caller, List<K> keys, ReadPath path) {
+    /** Something with its key, which was encoded before the caller could fill the same array for another. */
+    record Keyed<T>(byte[] key, T item) {}
+
+    static <K> List<Keyed<K>> keyed(KeyCodec<K> codec, Collection<? extends K> keys) {
+        return keys.stream().map(key -> new Keyed<K>(codec.encode(key), key)).toList();
+    }
+
+    static <K, V> Stream<Keyed<V>> keyed(
+            KeyCodec<K> codec, Stream<? extends Map.Entry<? extends K, ? extends V>> entries, UnaryOperator<V> keep) {
+        return entries.map(entry -> new Keyed<>(codec.encode(entry.getKey()), keep.apply(entry.getValue())));
+    }
+
+    CompletableFuture<Map<K, V>> getAll(Context caller, List<Keyed<K>> keys, ReadPath path) {
         Map<K, V> found = new LinkedHashMap<>();
-        return inRounds(keys.stream().map(encoder).toList(), (round, first) -> {
+        return inRounds(keys.stream().map(each -> map.tree().keyFor(each.key)).toList(), (round, first) -> {
                     Context context = Parts.forOneCall(caller);
                     return pace.after(name.readAsync(context, () -> map.reader().readAll(pace, context, round, path)))
                             .thenAccept(values -> {
                                 for (int i = 0; i < values.size(); i++) {
                                     Snapshot<V> value = values.get(i);
-                                    if (value != null) found.put(keys.get(first + i), value.value());
+                                    if (value != null) found.put(keys.get(first + i).item, value.value());
                                 }
                             });
                 })
                 .thenApply(done -> found);
     }
 
-    CompletableFuture<Void> putAll(Context caller, Map<? extends K, ? extends V> entries) {
+    CompletableFuture<Void> putAll(Context caller, List<Keyed<V>> entries) {
         // Keys that Java tells apart may be one key here, as 1.0 and 1.00 are.
         Map<byte[], EntryWrite<V>> byKey = new TreeMap<>(Keys.ORDER);
-        for (Map.Entry<? extends K, ? extends V> entry : entries.entrySet()) {
+        for (Keyed<V> entry : entries) {
             EntryWrite<V> write = toPut(entry);
             byKey.put(write.key(), write);
         }
@@ -57,15 +70,15 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name, Function<K, byte[]
         });
     }
 
-    long load(Stream<? extends Map.Entry<? extends K, ? extends V>> entries, LongConsumer progress, long maxRunBytes) {
+    long load(Stream<Keyed<V>> entries, LongConsumer progress, long maxRunBytes) {
         return new MapLoader<>(map, name, progress, maxRunBytes).load(entries.map(this::toPut));
     }
 
     /** It is encoded now, so that a bad entry is found before any is written. */
-    private EntryWrite<V> toPut(Map.Entry<? extends K, ? extends V> entry) {
-        EntryWrite.Value<V> value = EntryWrite.Value.of(entry.getValue());
+    private EntryWrite<V> toPut(Keyed<V> entry) {
+        EntryWrite.Value<V> value = EntryWrite.Value.of(entry.item);
         Draft encoded = map.tree().schema.encode(value.requireRecord());
-        return new EntryWrite<>(encoder.apply(entry.getKey()), EntryWrite.ALWAYS, value, encoded);
+        return new EntryWrite<>(map.tree().keyFor(entry.key), EntryWrite.ALWAYS, value, encoded);
     }
 
     /** It throws nothing, since other puts may be on their way already. */

@@ -12,9 +12,11 @@ import io.driftwood.client.Lookup;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
+import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
@@ -149,11 +151,13 @@ final class MapWriter<V> {
 
         private boolean makeLighter() {
             Lookup found = tree.await(tree.lookUp(source, key, Fetch.<V>alone().path(type)));
-            V old = found.view() == null
-                    ? null
-                    : scope.snapshot(found.view(), type).value();
             Handle<V> given = value.handle();
-            V next = given != null ? scope.get(given.as(type)) : value.record();
+            V record = value.record();
+            View object = given == null ? null : scope.raw().read(given.ref());
+            // What a record inherits has the old value's keys, so those are among these.
+            Draft draft = record == null ? null : tree.schema.encode(record);
+            StoredRecord old = pace.<@Nullable StoredRecord>result(indexes.stored(source, found.view(), null));
+            StoredRecord next = pace.<@Nullable StoredRecord>result(indexes.stored(source, object, draft));
             tree.await(indexes.learnOf(scope, found.tag()));
             return indexes.makeLighter(scope, indexes.of(found.tag()), key, old, next);
         }

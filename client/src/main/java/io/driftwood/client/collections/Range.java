@@ -2,39 +2,38 @@ package io.driftwood.client.collections;
 
 import io.driftwood.wire.Writer;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some keys of a sorted map or an index, and the direction in which to go through them.
+ * Some keys of a sorted map or an index, and the direction in which to go through them. It copies its bounds, and never changes.
  *
  * <pre>{@code
  * Range.atLeast(monday).andBelow(friday).descending()
  * }</pre>
  */
 public final class Range<K> {
-    private final @Nullable Bound<K> low;
-    private final @Nullable Bound<K> high;
+    private final @Nullable Bound low;
+    private final @Nullable Bound high;
     private final boolean isDescending;
 
     /**
-     * @param start writes a key, or the bytes with which some keys begin
+     * @param start a key, or the bytes with which some keys begin
      * @param isAfter whether it lies just after all those, or just before
      */
-    private record Bound<K>(BiConsumer<KeyCodec<K>, Writer> start, boolean isAfter) {
-        static <K> Bound<K> at(K key, boolean isAfter) {
+    record Bound(byte[] start, boolean isAfter) {
+        static Bound at(Object key, boolean isAfter) {
             Objects.requireNonNull(key, "a range's bound cannot be null");
-            return new Bound<>((codec, out) -> codec.write(key, out), isAfter);
+            return new Bound(KeyCodec.encodeAlone(key), isAfter);
         }
 
-        byte[] encode(KeyCodec<K> codec) {
-            Writer out = new Writer().u8(0);
-            start.accept(codec, out);
-            return isAfter ? Keys.afterPrefix(out.toArray()) : out.toArray();
+        private byte[] inTree() {
+            byte[] key = new Writer().u8(0).raw(start, 0, start.length).toArray();
+            return isAfter ? Keys.afterPrefix(key) : key;
         }
     }
 
-    private Range(@Nullable Bound<K> low, @Nullable Bound<K> high, boolean isDescending) {
+    private Range(@Nullable Bound low, @Nullable Bound high, boolean isDescending) {
         this.low = low;
         this.high = high;
         this.isDescending = isDescending;
@@ -59,8 +58,7 @@ public final class Range<K> {
     }
 
     private static <K> Range<K> withPrefix(byte[] prefix) {
-        BiConsumer<KeyCodec<K>, Writer> start = (codec, out) -> out.raw(prefix, 0, prefix.length);
-        return new Range<>(new Bound<>(start, false), new Bound<>(start, true), false);
+        return new Range<>(new Bound(prefix, false), new Bound(prefix, true), false);
     }
 
     public static <K> Range<K> atLeast(K key) {
@@ -79,13 +77,17 @@ public final class Range<K> {
         return Range.<K>all().andBelow(key);
     }
 
-    /** The same, with this upper bound. */
+    /** Those of its keys that are at most this one. */
     public Range<K> andAtMost(K key) {
-        return new Range<>(low, Bound.at(key, true), isDescending);
+        return upTo(Bound.at(key, true));
     }
 
     public Range<K> andBelow(K key) {
-        return new Range<>(low, Bound.at(key, false), isDescending);
+        return upTo(Bound.at(key, false));
+    }
+
+    private Range<K> upTo(Bound end) {
+        return high != null && Keys.isBelow(high.inTree(), end.inTree()) ? this : new Range<>(low, end, isDescending);
     }
 
     /** The same keys, from the greatest down. */
@@ -93,10 +95,15 @@ public final class Range<K> {
         return new Range<>(low, high, true);
     }
 
-    Scan.Bounds encode(KeyCodec<K> codec) {
+    Scan.Bounds bounds() {
+        return bounds(same -> same, same -> same);
+    }
+
+    /** For a tree whose keys are of another type. */
+    Scan.Bounds bounds(UnaryOperator<Bound> toLow, UnaryOperator<Bound> toHigh) {
         return new Scan.Bounds(
-                low == null ? Keys.FIRST : low.encode(codec),
-                high == null ? Keys.END : high.encode(codec),
+                low == null ? Keys.FIRST : toLow.apply(low).inTree(),
+                high == null ? Keys.END : toHigh.apply(high).inTree(),
                 isDescending);
     }
 }

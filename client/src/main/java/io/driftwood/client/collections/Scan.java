@@ -105,7 +105,8 @@ final class Scan implements AutoCloseable {
     }
 
     /** The same, with a question about each value, which is asked for all of a leaf at once. */
-    <R> Stream<R> stream(Function<Item, CompletableFuture<Boolean>> question, BiFunction<Item, Boolean, R> decode) {
+    <R> Stream<R> stream(
+            Function<Item, CompletableFuture<Boolean>> question, BiFunction<Item, Boolean, @Nullable R> decode) {
         return Batches.stream(() -> nextLeaf(question), each -> {
             Item item = await(each.asked);
             return item == null ? null : decode.apply(item, tree.await(each.answer));

@@ -3,7 +3,6 @@ package io.driftwood.client.collections;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
-import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,13 +99,11 @@ enum Spread {
         return Place.preferShard(shards[turn % shards.length]);
     }
 
-    /** A key as that tree has it. */
-    <K> byte[] encode(KeyCodec<K> codec, K key, BTree tree) {
-        Writer out = new Writer();
-        out.reserve(keyAt());
-        codec.write(key, out);
-        byte[] bytes = out.toArray();
-        if (this == BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes, tree.root.id()));
+    /** An encoded key as the tree with that root has it. */
+    byte[] inTree(byte[] key, Ref root) {
+        byte[] bytes = new byte[keyAt() + key.length];
+        System.arraycopy(key, 0, bytes, keyAt(), key.length);
+        if (this == BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes, root.id()));
         return bytes;
     }
 }

@@ -59,11 +59,7 @@ final class RecordShape {
         /** Null, zero or empty, as for an object that is older than its field. */
         @Nullable
         Object inOlderValue() {
-            return switch (type.declaration()) {
-                case "String" -> "";
-                case "byte[]" -> new byte[0];
-                default -> type.absent();
-            };
+            return type.inOlderValue();
         }
 
         /** Its place in a nested record's plain value, or what this program would store for what it reads if that is empty. */
@@ -206,7 +202,7 @@ final class RecordShape {
         return mayReadRounded || (hasStructure && stamp != Origins.stamp());
     }
 
-    private Object construct(List<?> plain) {
+    Object construct(List<?> plain) {
         List<@Nullable Object> values = new ArrayList<>(members.size());
         for (Member member : members) {
             try {

@@ -77,7 +77,7 @@ public final class Schema {
                 heap, new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
     }
 
-    private static void gather(Class<?> type, Set<Class<?>> closure) {
+    static void gather(Class<?> type, Set<Class<?>> closure) {
         if (type == Object.class || !closure.add(type) || type.isEnum()) return;
         if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
         else
@@ -210,7 +210,17 @@ public final class Schema {
 
     @Nullable
     RecordLayout layoutOf(View view) {
-        return numbers.currentFor(view.type()).layoutOf(view.type());
+        return layoutOfType(view.type());
+    }
+
+    @Nullable
+    RecordLayout layoutOfType(int number) {
+        return numbers.currentFor(number).layoutOf(number);
+    }
+
+    /** The registry, as it last read it. */
+    List<TypeRegistry.Entry> registry() {
+        return numbers.current().entries;
     }
 
     /** Reads an object, what the fetch leads to, and the lists of them all. */

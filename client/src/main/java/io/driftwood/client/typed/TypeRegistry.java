@@ -264,7 +264,7 @@ final class TypeRegistry {
         return current == null ? List.of() : parse(scope.read(current));
     }
 
-    private static List<Entry> parse(View registry) {
+    static List<Entry> parse(View registry) {
         if (registry.type() != TYPE) throw new WrongTypeException("the root " + ROOT + " is not the registry of types");
         List<Entry> entries = new ArrayList<>();
         for (int i = 0; i < registry.bytesCount(); i++) entries.add(Entry.parse(registry.getString(i)));

@@ -52,6 +52,16 @@ record ValueType(
         return null;
     }
 
+    /** Null, zero or empty, as for an object that is older than its field. */
+    @Nullable
+    Object inOlderValue() {
+        return switch (declaration) {
+            case "String" -> "";
+            case "byte[]" -> new byte[0];
+            default -> absent;
+        };
+    }
+
     @Nullable
     Object restore(@Nullable Object plain) {
         return plain == null ? absent : restorer.apply(plain);

@@ -174,7 +174,7 @@ final class ValueTypes {
                 : leavesOf(type).map(leaf -> nameOf(leaf)).distinct().toList();
     }
 
-    private static Stream<Class<?>> leavesOf(Class<?> type) {
+    static Stream<Class<?>> leavesOf(Class<?> type) {
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(ValueTypes::leavesOf)
                 : Stream.of(type);

@@ -1,0 +1,143 @@
+package io.driftwood.client.collections;
+
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Floats;
+import io.driftwood.client.typed.StoredRecord;
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * B11: how one program works out a value's keys in an index. It starts from the stored fields, and never from the record that was put.
+ *
+ * <ol>
+ *   <li>If the index is on a component, the key is a {@link ComponentKey}. Any other function that is declared for it must agree.
+ *   <li>Otherwise the declared function is given the value as this program would read it.
+ *   <li>Programs read a widened {@code float} differently. So a value is refused if its keys depend on how that is rounded.
+ * </ol>
+ */
+final class IndexKeys<V> {
+    private static final String REPLACE_IT = ". Add an index with another name, and drop this one";
+
+    final IndexDeclaration heaps;
+    private final Class<V> type;
+    private final @Nullable ComponentKey component;
+
+    /** Null unless one is declared that is more than the component's accessor. */
+    private final @Nullable Index<V, ?> function;
+
+    private final Set<String> widened;
+    private final boolean mayRound;
+
+    private IndexKeys(
+            IndexDeclaration heaps, Class<V> type, @Nullable ComponentKey component, @Nullable Index<V, ?> function) {
+        this.heaps = heaps;
+        this.type = type;
+        this.component = component;
+        this.function = function;
+        Set<String> own = component == null ? Floats.in(type) : Set.of();
+        widened = new HashSet<>(heaps.floats());
+        widened.removeAll(own);
+        mayRound = !own.isEmpty() || !widened.isEmpty();
+    }
+
+    /** Null if this program can't work them out. It throws if the two declarations show that they are of different indexes. */
+    static <V> @Nullable IndexKeys<V> of(IndexDeclaration heaps, @Nullable Index<V, ?> declared, Class<V> type) {
+        String component = heaps.component();
+        if (declared == null)
+            return component == null
+                    ? null
+                    : new IndexKeys<>(heaps, type, ComponentKey.of(component, heaps.keys()), null);
+        if (heaps.isOfEarlierRelease()) component = declared.component;
+        boolean isAccessor = component != null && declared.component != null;
+        boolean isSameType = declared.codec.matches(heaps.keys());
+        if (!isSameType && !(isAccessor && Widths.areOfOneKind(declared.codec.name(), heaps.keys())))
+            throw new DeclarationException(
+                    "the heap has the index '" + heaps.name() + " by " + heaps.keys() + "', not '" + heaps.name()
+                            + " by " + declared.codec.declaration() + "'" + declared.codec.advice());
+        if (component == null) return new IndexKeys<>(heaps, type, null, declared);
+        if (isAccessor && !component.equals(declared.component))
+            throw new DeclarationException("the heap has the index " + heaps.name() + " on the component " + component
+                    + ", not on " + declared.component + ". Give this one another name");
+        String keys = isSameType ? declared.codec.declaration() : heaps.keys();
+        return new IndexKeys<>(heaps, type, ComponentKey.of(component, keys), isAccessor ? null : declared);
+    }
+
+    /** For one that the heap does not have yet. */
+    static <V> IndexKeys<V> unbuilt(Index<V, ?> declared, Class<V> type) {
+        return requireNonNull(of(IndexDeclaration.of(declared, type), declared, type));
+    }
+
+    /** Whether the declarations alone show that this program's index is the heap's. */
+    boolean isProven() {
+        return heaps.component() != null && function == null;
+    }
+
+    /** The keys of a value that is to go in. It throws unless every program would find the value by them. */
+    NavigableSet<byte[]> toAdd(@Nullable StoredRecord value, byte[] inMap) {
+        if (value == null) return new TreeSet<>(Keys.ORDER);
+        if (!value.isImmutable())
+            throw new DeclarationException("the map has an index called " + this + ", so it can't hold a " + value
+                    + ", which is not @Immutable");
+        NavigableSet<byte[]> keys = keysOf(value, inMap, widened);
+        if (component != null && function != null && !keys.equals(asDeclared(value, inMap))) throw mismatch();
+        return keys;
+    }
+
+    NavigableSet<byte[]> toRemove(@Nullable StoredRecord value, byte[] inMap) {
+        return value == null ? new TreeSet<>(Keys.ORDER) : keysOf(value, inMap, Set.of());
+    }
+
+    /** B8: for an index that the value is not going into now. If it never could, that is for the build to say. */
+    NavigableSet<byte[]> toCount(StoredRecord value, byte[] inMap) {
+        try {
+            return asDeclared(value, inMap);
+        } catch (DeclarationException | WrongTypeException hasNone) {
+            return new TreeSet<>(Keys.ORDER);
+        }
+    }
+
+    /** The keys by which this program expects to find a value. */
+    NavigableSet<byte[]> asDeclared(StoredRecord value, byte[] inMap) {
+        return function != null ? function.treeKeys(value.as(type), inMap) : ofComponent(value, inMap);
+    }
+
+    private NavigableSet<byte[]> keysOf(StoredRecord value, byte[] inMap, Set<String> floatsElsewhere) {
+        if (component != null) return ofComponent(value, inMap);
+        NavigableSet<byte[]> keys = asDeclared(value, inMap);
+        V other = mayRound ? value.roundedOtherwise(type, floatsElsewhere) : null;
+        if (other == null || keys.equals(requireNonNull(function).treeKeys(other, inMap))) return keys;
+        throw new WrongTypeException("the keys of this " + value + " in the index " + this + " depend on a number that"
+                + " is a float in one program and a double in another" + REPLACE_IT
+                + ", in a program that has the double");
+    }
+
+    private NavigableSet<byte[]> ofComponent(StoredRecord value, byte[] inMap) {
+        NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
+        try {
+            byte[] key = requireNonNull(component).in(value);
+            if (key != null) keys.add(Index.treeKey(key, inMap));
+            return keys;
+        } catch (WrongTypeException tooWide) {
+            throw new WrongTypeException("this " + value + " does not fit the index '" + this + " by " + heaps.keys()
+                    + "': " + tooWide.getMessage() + REPLACE_IT);
+        } catch (DeclarationException lacking) {
+            throw new DeclarationException("the map has an index called " + this + ", but " + lacking.getMessage());
+        }
+    }
+
+    DeclarationException mismatch() {
+        return new DeclarationException("the index " + this + " does not have the keys that its function gives."
+                + " If that has been changed, drop the index, and use another name");
+    }
+
+    @Override
+    public String toString() {
+        return heaps.name();
+    }
+}

@@ -1,0 +1,240 @@
+package io.driftwood.embedded;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.collections.HeapEntry;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.Codec;
+import io.driftwood.client.typed.Codecs;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapName;
+import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Retired;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** B11: an index's keys follow from what is stored, whatever the writer's own record shows. */
+class StoredIndexKeysTest extends IndexCase {
+    StoredIndexKeysTest(Driftwood heap) {
+        super(heap);
+    }
+
+    @Immutable
+    record Mail(Map<String, String> headers) {}
+
+    @Test
+    void aFunctionIsGivenTheValueAsItWillBeRead() {
+        Index<Mail, String> bySender =
+                Index.of("sender", String.class, mail -> mail.headers.getOrDefault("from", "nobody"));
+        Program<Mail> mails = open(Mail.class, bySender);
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        headers.put("From", "ann");
+        mails.put("a", new Mail(headers));
+        mails.map().putAll(mails.scope(), Map.of("b", new Mail(headers)));
+        mails.map().update(mails.scope(), "c", _ -> new Mail(headers));
+        assertEquals(List.of(), mails.find(bySender, "ann"));
+        List.of("a", "b", "c").forEach(mails::remove);
+        assertEquals(List.of(), mails.within(bySender, Range.all()));
+    }
+
+    @Immutable
+    record Permit(int number) {}
+
+    record Seal(String code, Handle<Permit> permit) {}
+
+    @Immutable
+    @HeapName("Crate")
+    record First(String owner) {}
+
+    @Immutable
+    @HeapName("Crate")
+    record Second(String owner, String terminal, Seal seal) {}
+
+    @Immutable
+    @HeapName("Crate")
+    @Retired(position = 1, field = "String owner")
+    record Third(String terminal, @Nullable Seal seal) {}
+
+    @Test
+    void anOlderWriterKeepsUpIndexesOnComponentsThatItLacks() {
+        Program<First> older = open(First.class);
+        older.put("removed", new First("Acme"));
+        Index<Second, String> byTerminal = Index.of("terminal", String.class, Second::terminal);
+        Index<Second, Seal> bySeal = Index.of("seal", Seal.class, Second::seal);
+        Program<Second> newer = open(Second.class, byTerminal, bySeal);
+        Seal seal = new Seal("S-1", newer.scope().allocate(Permit.class, new Permit(1)));
+        newer.put("replaced", new Second("Acme", "Hull", seal));
+        older.put("replaced", new First("Birch"));
+        older.map().putAsync(older.scope(), "added", new First("Cedar")).join();
+        older.remove("removed");
+        assertEquals(List.of("added", "replaced"), newer.within(byTerminal, Range.all()));
+        assertEquals(List.of("added"), newer.find(byTerminal, ""));
+        assertEquals(
+                List.of(new Second("Birch", "Hull", seal)),
+                newer.map()
+                        .find(newer.scope(), bySeal, seal)
+                        .map(HeapEntry::value)
+                        .toList());
+    }
+
+    @Test
+    void aWriterThatHasRetiredTheComponentKeepsItsIndexUp() {
+        Index<First, String> byOwner = Index.of("owner", String.class, First::owner);
+        Program<First> older = open(First.class, byOwner);
+        older.put("a", new First("Acme"));
+        Program<Third> newer = open(Third.class);
+        newer.put("b", new Third("Hull", null));
+        newer.remove("a");
+        assertEquals(List.of("b"), older.within(byOwner, Range.all()));
+    }
+
+    @HeapName("Berth")
+    record OldBerth(String port, int number) {}
+
+    @HeapName("Berth")
+    record NewBerth(String port, long number, String side) {}
+
+    @Immutable
+    @HeapName("Call")
+    record OldCall(OldBerth berth) {}
+
+    @Immutable
+    @HeapName("Call")
+    record NewCall(NewBerth berth) {}
+
+    @Test
+    void aKeyThatIsANestedRecordKeepsTheComponentsThatItWasBuiltWith() {
+        Index<OldCall, OldBerth> byOld = Index.of("old", OldBerth.class, OldCall::berth);
+        Index<NewCall, NewBerth> byNew = Index.of("new", NewBerth.class, NewCall::berth);
+        Program<OldCall> older = open(OldCall.class, byOld);
+        Program<NewCall> newer = open(NewCall.class, byNew);
+        newer.put("a", new NewCall(new NewBerth("Hull", 1, "north")));
+        older.put("b", new OldCall(new OldBerth("Hull", 2)));
+        assertEquals(List.of("a"), older.find(byOld, new OldBerth("Hull", 1)));
+        assertEquals(List.of("b"), newer.find(byNew, new NewBerth("Hull", 2, "")));
+    }
+
+    record Numbers(boolean a, byte b, short c, char d, int e, long f, float g, double h, Character i, Float j) {}
+
+    record Times(Instant a, Duration b, LocalDate c, LocalTime d, LocalDateTime e) {}
+
+    static final class AsText implements Codec<UUID> {
+        @Override
+        public byte[] encode(UUID value) {
+            return value.toString().getBytes(UTF_8);
+        }
+
+        @Override
+        public UUID decode(byte[] bytes) {
+            return UUID.fromString(new String(bytes, UTF_8));
+        }
+    }
+
+    @Codecs(AsText.class)
+    record Coded(UUID id) {}
+
+    record Mixed(Numbers a, Times b, BigInteger c, BigDecimal d, UUID e, byte[] f, NewMode g, Coded h) {}
+
+    @Immutable
+    record Holder(Mixed key, char letter, boolean flag, float share, List<Handle<Permit>> permits) {}
+
+    @Test
+    void aStoredComponentOfEachTypeIsFoundByTheKeyThatWasPut() {
+        Index<Holder, Mixed> byKey = Index.of("key", Mixed.class, Holder::key);
+        Index<Holder, Character> byLetter = Index.of("letter", Character.class, Holder::letter);
+        Index<Holder, String> byRest =
+                Index.of("rest", String.class, it -> "" + it.letter + it.flag + it.share + it.permits.size());
+        Program<Holder> program = open(Holder.class, byKey, byLetter, byRest);
+        Mixed key = new Mixed(
+                new Numbers(true, (byte) -1, (short) 2, 'c', 4, 5, 0.1f, 0.2, 'd', 0.3f),
+                new Times(Instant.EPOCH, Duration.ofNanos(7), LocalDate.EPOCH, LocalTime.NOON, LocalDateTime.MAX),
+                BigInteger.TEN,
+                new BigDecimal("1.50"),
+                new UUID(1, 2),
+                new byte[] {0, 1},
+                NewMode.AIR,
+                new Coded(new UUID(3, 4)));
+        program.put(
+                "a", new Holder(key, 'x', true, 0.1f, List.of(program.scope().allocate(Permit.class, new Permit(1)))));
+        assertEquals(List.of("a"), program.find(byKey, key));
+        assertEquals(List.of("a"), program.find(byLetter, 'x'));
+        assertEquals(List.of("a"), program.find(byRest, "xtrue0.11"));
+    }
+
+    @HeapName("Mode")
+    enum OldMode {
+        SEA
+    }
+
+    @HeapName("Mode")
+    enum NewMode {
+        SEA,
+        AIR
+    }
+
+    @Immutable
+    @HeapName("Leg")
+    record OldLeg(String port, OldMode mode) {}
+
+    @Immutable
+    @HeapName("Leg")
+    record NewLeg(String port, NewMode mode) {}
+
+    @BeforeEach
+    void declareTheOlderEnumFirst() {
+        Schema.declare(heap, OldMode.class);
+    }
+
+    @Test
+    void anOlderProgramRemovesAndReplacesEntriesThatItCannotRead() {
+        Program<OldLeg> older = open(OldLeg.class, Index.of("port", String.class, OldLeg::port));
+        Index<NewLeg, String> byPort = Index.of("port", String.class, NewLeg::port);
+        Program<NewLeg> newer = open(NewLeg.class, byPort);
+        for (String key : List.of("a", "b")) newer.put(key, new NewLeg("Hull", NewMode.AIR));
+        older.remove("a");
+        older.put("b", new OldLeg("Oslo", OldMode.SEA));
+        assertEquals(List.of(), newer.find(byPort, "Hull"));
+        assertEquals(List.of("b"), newer.find(byPort, "Oslo"));
+    }
+
+    @Test
+    @KnownBug("newer-constant-stops-removal")
+    void itRemovesThemBesideALambdasIndexToo() {
+        Program<OldLeg> older = open(OldLeg.class, Index.of("port", String.class, leg -> leg.port));
+        open(NewLeg.class, Index.of("port", String.class, leg -> leg.port)).put("a", new NewLeg("Hull", NewMode.AIR));
+        assertDoesNotThrow(() -> older.remove("a"));
+    }
+
+    @Test
+    void aKeyWithANewerConstantIsOfTheWrongType() {
+        Schema schema = Schema.declare(heap, Permit.class);
+        try (TypedScope scope = schema.scope();
+                var older = HeapMap.create(schema, OldMode.class, Permit.class);
+                var newer = HeapMap.open(schema, older.ref(), NewMode.class, Permit.class)) {
+            newer.put(scope, NewMode.AIR, new Permit(1));
+            assertThrows(WrongTypeException.class, () -> older.keys(scope).toList());
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.PartlyDoneException;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.HeapName;
+import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.testing.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** One of the programs that share an index has widened a number. */
+class WidenedIndexTest extends IndexCase {
+    private static final Index<Older, Double> OLD_LAMBDA = Index.of("weight", Double.class, it -> (double) it.weight);
+    private static final Index<Newer, Double> NEW_LAMBDA = Index.of("weight", Double.class, it -> it.weight);
+
+    @Immutable
+    @HeapName("Parcel")
+    record Older(int count, float weight) {}
+
+    @Immutable
+    @HeapName("Parcel")
+    record Newer(long count, double weight) {}
+
+    WidenedIndexTest(Driftwood heap) {
+        super(heap);
+        Schema.declare(heap, Older.class);
+    }
+
+    private static <V, I extends Comparable<I>> void assertSearchesEqualScans(
+            Program<V> program, Index<V, I> index, Function<V, I> keyOf, List<I> bounds) {
+        List<I> all = program.map().stream(program.scope())
+                .map(each -> keyOf.apply(each.value()))
+                .sorted()
+                .toList();
+        Function<Range<I>, List<I>> search = range -> program.map()
+                .find(program.scope(), index, range)
+                .map(each -> keyOf.apply(each.value()))
+                .toList();
+        for (I bound : bounds) {
+            int below =
+                    (int) all.stream().filter(key -> key.compareTo(bound) < 0).count();
+            int upTo =
+                    (int) all.stream().filter(key -> key.compareTo(bound) <= 0).count();
+            assertEquals(all.subList(below, upTo), search.apply(Range.only(bound)));
+            assertEquals(all.subList(0, below), search.apply(Range.below(bound)));
+            assertEquals(
+                    all.subList(upTo, all.size()).reversed(),
+                    search.apply(Range.above(bound).descending()));
+        }
+    }
+
+    @Test
+    void bothSearchAnIndexOnAnAccessorWhicheverHasBuiltIt() {
+        open(
+                        Older.class,
+                        Index.of("count1", Integer.class, Older::count),
+                        Index.of("weight1", Float.class, Older::weight))
+                .put("old", new Older(5, 0.1f));
+        Program<Newer> writer = open(
+                Newer.class,
+                Index.of("count2", Long.class, Newer::count),
+                Index.of("weight2", Double.class, Newer::weight));
+        List<Integer> counts = List.of(Integer.MIN_VALUE, -1, 5, Integer.MAX_VALUE);
+        List<Double> weights = List.of(
+                Double.NEGATIVE_INFINITY,
+                -1e300,
+                -1e-300,
+                -0.0,
+                0.0,
+                1e-300,
+                Math.nextDown(0.1),
+                0.1,
+                Math.nextUp(0.1),
+                1e300,
+                Double.NaN);
+        for (int i = 0; i < weights.size(); i++) writer.put("new" + i, new Newer(counts.get(i % 4), weights.get(i)));
+        for (int builder = 1; builder <= 2; builder++) {
+            Index<Older, Integer> ints = Index.of("count" + builder, Integer.class, Older::count);
+            Index<Older, Float> floats = Index.of("weight" + builder, Float.class, Older::weight);
+            Program<Older> older = open(Older.class, ints, floats);
+            assertSearchesEqualScans(older, ints, Older::count, counts);
+            assertSearchesEqualScans(
+                    older,
+                    floats,
+                    Older::weight,
+                    weights.stream().map(Double::floatValue).toList());
+            Index<Newer, Long> longs = Index.of("count" + builder, Long.class, Newer::count);
+            Index<Newer, Double> doubles = Index.of("weight" + builder, Double.class, Newer::weight);
+            Program<Newer> newer = open(Newer.class, longs, doubles);
+            assertSearchesEqualScans(
+                    newer, longs, Newer::count, List.of(Long.MIN_VALUE, -1L << 31, 5L, 1L << 31, Long.MAX_VALUE));
+            assertSearchesEqualScans(newer, doubles, Newer::weight, weights);
+        }
+    }
+
+    @Test
+    void aNumberThatIsTooLargeForTheIndexIsRefusedUntilThatIsDropped() {
+        Program<Older> older = open(Older.class, Index.of("count", Integer.class, Older::count));
+        Program<Newer> newer = open(Newer.class);
+        Newer large = new Newer(1L << 40, 0);
+        assertThrows(WrongTypeException.class, () -> newer.put("a", large));
+        assertNull(newer.map().get(newer.scope(), "a"));
+        older.map().dropIndex("count");
+        newer.put("a", large);
+        assertEquals(large, newer.map().get(newer.scope(), "a"));
+    }
+
+    @Test
+    void aLambdaThatWasBuiltOnFloatsTakesNoValueThatTheyWouldGiveOtherKeys() {
+        Program<Older> older = open(Older.class, OLD_LAMBDA);
+        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
+        newer.put("a", new Newer(0, 0.5));
+        assertThrows(WrongTypeException.class, () -> newer.put("b", new Newer(0, 0.1)));
+        assertEquals(List.of("a"), older.within(OLD_LAMBDA, Range.all()));
+        assertEquals(
+                "weight from ?Parcel.weight by Double",
+                older.scope().raw().read(older.map().ref()).getString(1));
+    }
+
+    @Test
+    void aLambdaIsNotBuiltFromRoundedValues() {
+        open(Newer.class).put("a", new Newer(0, 0.1));
+        var failure = assertThrows(PartlyDoneException.class, () -> open(Older.class, OLD_LAMBDA));
+        assertInstanceOf(WrongTypeException.class, failure.getCause());
+    }
+
+    @Test
+    void aLambdaThatIgnoresTheWidenedNumberServesBoth() {
+        Index<Older, Long> oldTens = Index.of("tens", Long.class, it -> it.count / 10L);
+        Index<Newer, Long> newTens = Index.of("tens", Long.class, it -> it.count / 10);
+        open(Newer.class).put("a", new Newer(11, 0.1));
+        Program<Older> older = open(Older.class, oldTens);
+        Program<Newer> newer = open(Newer.class, newTens);
+        newer.put("b", new Newer(22, 0.1));
+        older.put("b", new Older(33, 0.1f));
+        older.remove("a");
+        assertEquals(List.of("b"), newer.within(newTens, Range.all()));
+        assertEquals(List.of("b"), older.find(oldTens, 3L));
+    }
+
+    @HeapName("Load")
+    record OldLoad(Map<String, Float> weights) {}
+
+    @HeapName("Load")
+    record NewLoad(Map<String, Double> weights) {}
+
+    @Immutable
+    @HeapName("Lorry")
+    record OldLorry(Optional<OldLoad> load) {}
+
+    @Immutable
+    @HeapName("Lorry")
+    record NewLorry(Optional<NewLoad> load) {}
+
+    @Test
+    void aFloatDeepInsideAValueCountsToo() {
+        open(
+                OldLorry.class,
+                Index.ofEach(
+                        "weight",
+                        Double.class,
+                        it -> it.load.orElseThrow().weights.values().stream()
+                                .map(Float::doubleValue)
+                                .toList()));
+        Program<NewLorry> newer = open(
+                NewLorry.class,
+                Index.ofEach(
+                        "weight",
+                        Double.class,
+                        it -> it.load.orElseThrow().weights.values()));
+        newer.put("a", new NewLorry(Optional.of(new NewLoad(Map.of("sand", 0.5)))));
+        assertThrows(
+                WrongTypeException.class,
+                () -> newer.put("b", new NewLorry(Optional.of(new NewLoad(Map.of("sand", 0.1))))));
+    }
+
+    @Test
+    @KnownBug("widened-float-splits-index")
+    void aLambdaThatRemembersNoFloatsHidesNothingFromAProgramThatHasThem() {
+        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
+        newer.put("early", new Newer(0, 0.5));
+        try {
+            Program<Older> older = open(Older.class, OLD_LAMBDA);
+            newer.put("late", new Newer(0, 0.1));
+            assertEquals(List.of("late"), older.find(OLD_LAMBDA, (double) 0.1f));
+        } catch (DeclarationException | WrongTypeException refusal) {
+            assertFalse(refusal.mayHaveTakenEffect());
+        }
+    }
+}
