@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class Engine implements Actor {
 
     final Loop loop;
     final ProgramProtocol program;
+    /** How many new objects have been given an {@link EarlyHash}. */
+    final AtomicLong earlyHashes = new AtomicLong();
+
     final Waiters waiters;
     /** That of the program's first loop, which has the lease and does all the work on channels. It may be this one. */
     final Engine first;

@@ -32,6 +32,7 @@ final class HandleOwner {
 
     private final boolean automatic;
     private boolean isAttempt;
+    private boolean hasChosenIds;
     /** Only the loop uses it. */
     private boolean hasHadAnswer;
 
@@ -216,6 +217,26 @@ final class HandleOwner {
     /** Takes back the latest declarations, whose handles nobody has been given. */
     void forgetDeclaredFrom(int name) {
         created.subList(name, created.size()).clear();
+    }
+
+    /** For a handle that has no id yet. */
+    synchronized EarlyHash hashEarly(Ref pending) {
+        if (pending.earlyHash != null) return pending.earlyHash;
+        // Another thread could find the object, and hash its id, before this program had heard of the commit.
+        if (!isAttempt || hasChosenIds)
+            throw new BadArgumentException(
+                    "until its commit, a handle has a hash only in the body of the transaction that makes its object");
+        pending.earlyHash = new EarlyHash(engine.first.earlyHashes.incrementAndGet());
+        return pending.earlyHash;
+    }
+
+    /** This attempt's commit is about to leave, with these ids for its new objects. It may yet be planned again with others. */
+    synchronized void choseIds(long[] ids) {
+        hasChosenIds = true;
+        for (int i = 0; i < ids.length; i++) {
+            Ref made = created.get(i);
+            if (made.earlyHash != null) made.earlyHash.publish(made.heap(), ids[i]);
+        }
     }
 
     /** This attempt has committed, and these are its new objects. */

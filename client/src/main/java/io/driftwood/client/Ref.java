@@ -1,16 +1,24 @@
 package io.driftwood.client;
 
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A handle on an object, which keeps it alive until the handle's {@link Scope} closes. Handles are equal if they name
  * the same object, whichever scopes they are in. The null reference is Java's {@code null}.
+ *
+ * <p>A handle's hash never changes, so that of a transaction's new object can be in a set or a map before the commit. A batch's handle has none until then.
  */
 public final class Ref {
     final HandleOwner owner;
 
     /** Changes once, if a batch made this handle: from NULL to a name in that batch, and at its commit to the id. */
     long id;
+
+    /** Set once, if at all. */
+    @Nullable
+    EarlyHash earlyHash;
 
     Ref(HandleOwner owner, long id) {
         this.owner = owner;
@@ -53,12 +61,23 @@ public final class Ref {
 
     @Override
     public boolean equals(Object other) {
-        return other == this || other instanceof Ref that && id == that.id && !isPending();
+        return other == this || other instanceof Ref that && id == that.id && !isPending() && heap() == that.heap();
     }
 
     @Override
     public int hashCode() {
-        return Long.hashCode(id() * 0x9E3779B97F4A7C15L);
+        EarlyHash early = earlyHash;
+        if (early != null) return early.value;
+        if (isPending()) return owner.hashEarly(this).value;
+        early = EarlyHash.find(heap(), id);
+        if (early == null) return EarlyHash.spread(id);
+        earlyHash = early;
+        return early.value;
+    }
+
+    /** Unrelated clusters use the same ids. A cluster shares this with its backups. */
+    long heap() {
+        return ClusterMap.origin(owner.engine.cluster());
     }
 
     /** As {@code shard:slot:generation}. */

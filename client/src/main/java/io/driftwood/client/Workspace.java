@@ -60,7 +60,7 @@ final class Workspace implements ImageBuilder.Maker {
     /** @param place null for the shard of what the transaction changes */
     Ref declare(@Nullable Place place) {
         if (created.count() == Limit.NEW_OBJECTS.max()) throw new BadArgumentException(Limit.NEW_OBJECTS.reached());
-        if (created == NewObjects.NONE) created = new NewObjects(8);
+        if (created == NewObjects.NONE) created = new NewObjects(8, owner::choseIds);
         if (place == null) created.declare(null);
         else
             created.declare(

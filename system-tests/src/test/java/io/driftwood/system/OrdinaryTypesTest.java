@@ -280,7 +280,7 @@ class OrdinaryTypesTest extends SmallCluster {
         @HeapName("Crane")
         record First(long reach, int lift, String name) {}
         @HeapName("Crane")
-        record Narrowed(int reach, int lift, String name) {}
+        record Narrowed(int reach, int lift, String name, long age) {}
         @HeapName("Crane")
         record Renamed(long radius, int lift, String name) {}
         @HeapName("Crane")

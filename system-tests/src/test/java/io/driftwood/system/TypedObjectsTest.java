@@ -58,7 +58,7 @@ class TypedObjectsTest extends SmallCluster {
     record RivalPort(String name, long berths, double depth) {}
 
     @HeapName("Port")
-    record ShortPort(String name) {}
+    record ShortPort(String name, long cranes) {}
 
     sealed interface Signal {}
 

@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import java.util.function.Function;
@@ -22,10 +23,11 @@ final class ElementTypes {
     }
 
     /** A record may have grown into a sealed interface, and older programs go on, so a wider or a narrower type will do. */
-    static void expect(String remembered, Class<?> type) {
+    static void expect(Scope scope, String remembered, Class<?> type) {
         if (type == Object.class || remembered.equals(Object.class.getName())) return;
         if (reaches(type, Class::getPermittedSubclasses, remembered)) return;
         if (reaches(type, Class::getInterfaces, remembered)) return;
+        if (Declaration.isOneOf(scope, type, remembered)) return;
         throw new DeclarationException("expected a collection of " + Declaration.nameOf(type) + ", but found one of "
                 + remembered + ". If that type was renamed or moved, mark it @HeapName(\"" + remembered + "\")");
     }

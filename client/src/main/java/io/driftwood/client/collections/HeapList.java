@@ -67,7 +67,8 @@ public final class HeapList<T> implements AutoCloseable {
 
     private ListPages open(TypedScope scope, Ref found) {
         View header = Format2.readHeader(schema, scope, found);
-        if (header.type() == Parts.LIST && header.bytesCount() > 0) ElementTypes.expect(header.getString(0), type);
+        if (header.type() == Parts.LIST && header.bytesCount() > 0)
+            ElementTypes.expect(scope.raw(), header.getString(0), type);
         return new ListPages(heap, header);
     }
 

@@ -150,7 +150,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                     || !codec.matches(remembered.substring(keysAt, keysEnd)))
                 throw new DeclarationException(
                         "expected a " + declaration + ", but found a " + remembered + codec.advice());
-            ElementTypes.expect(remembered.substring(keysEnd + TO.length()), type);
+            ElementTypes.expect(scope.raw(), remembered.substring(keysEnd + TO.length()), type);
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);

@@ -18,6 +18,11 @@ public record Declaration(String name, List<Component> components) {
         return RecordShape.nameOf(component, component.getName());
     }
 
+    /** Whether some program has put this record, or all of this sealed interface's, in the sealed interface with that name. */
+    public static boolean isOneOf(Scope scope, Class<?> type, String sealed) {
+        return new Spelling(TypeRegistry.read(scope)).recordsOf(sealed).containsAll(ValueTypes.alternativesOf(type));
+    }
+
     /** All that any program has declared, by the type number that its objects have. */
     public static Map<Integer, Declaration> inHeap(Scope scope) {
         Map<Integer, Declaration> declarations = new HashMap<>();

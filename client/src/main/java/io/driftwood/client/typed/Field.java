@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Field<T, V> {
     final RecordLayout layout;
 
+    final int position;
     final Slot slot;
     final Accessor<T, V> accessor;
 
@@ -29,7 +30,7 @@ public final class Field<T, V> {
 
     private Field(RecordLayout layout, int position, Accessor<T, V> accessor) {
         this.layout = layout;
-
+        this.position = position;
         this.slot = layout.slots.get(position);
         this.accessor = accessor;
     }

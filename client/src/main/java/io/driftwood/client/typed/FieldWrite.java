@@ -24,7 +24,7 @@ final class FieldWrite implements Slot.Sink {
         this.batch = batch;
         this.object = handle.ref();
         this.field = field;
-        this.slot = field.slot;
+        this.slot = schema.slotOf(field);
         batch.expectType(object, type);
         if (schema.wasAddedLater(field))
             batch.grow(object, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);

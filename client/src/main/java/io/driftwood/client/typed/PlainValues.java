@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Ref;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
@@ -43,7 +44,8 @@ final class PlainValues {
         INSTANT(10),
         LOCAL_DATE(11),
         DURATION(12),
-        UUID(13);
+        UUID(13),
+        OTHER_RECORD(14);
 
         private static final Codes<Tag> CODES = Codes.of(Tag.class);
 
@@ -65,7 +67,7 @@ final class PlainValues {
     static byte[] encode(@Nullable Object value, List<Ref> refs) {
         if (value == null) return NOTHING;
         Writer out = new Writer(32);
-        write(value, out, refs);
+        write(value, out, refs, 0);
         return out.toArray();
     }
 
@@ -74,14 +76,14 @@ final class PlainValues {
         return bytes.length == 0 ? null : read(Reader.of(bytes), refs, 0);
     }
 
-    private static void write(@Nullable Object value, Writer out, List<Ref> refs) {
+    private static void write(@Nullable Object value, Writer out, List<Ref> refs, int depth) {
         if (value == null) out.code(Tag.NULL);
         else if (value instanceof Boolean flag) out.code(flag ? Tag.TRUE : Tag.FALSE);
         else if (value instanceof Long number) varint(out.code(Tag.LONG), number);
         else if (value instanceof Double real) out.code(Tag.DOUBLE).i64(Double.doubleToLongBits(real));
         else if (value instanceof String text) bytes(out.code(Tag.STRING), text.getBytes(StandardCharsets.UTF_8));
         else if (value instanceof byte[] bytes) bytes(out.code(Tag.BYTES), bytes);
-        else if (value instanceof List<?> list) writeList(list, out, refs);
+        else if (value instanceof List<?> list) writeList(list, out, refs, depth + 1);
         else if (value instanceof Ref ref) writeRef(ref, out, refs);
         else if (value instanceof BigDecimal decimal)
             bytes(
@@ -97,9 +99,10 @@ final class PlainValues {
         else throw new AssertionError(value.getClass());
     }
 
-    private static void writeList(List<?> list, Writer out, List<Ref> refs) {
-        varint(out.code(Tag.LIST), list.size());
-        for (Object element : list) write(element, out, refs);
+    private static void writeList(List<?> list, Writer out, List<Ref> refs, int depth) {
+        if (depth > Limit.VALUE_DEPTH.max()) throw new BadArgumentException(Limit.VALUE_DEPTH.reached());
+        varint(out.code(list instanceof OtherRecord ? Tag.OTHER_RECORD : Tag.LIST), list.size());
+        for (Object element : list) write(element, out, refs, depth);
     }
 
     private static void writeRef(Ref ref, Writer out, List<Ref> refs) {
@@ -117,6 +120,7 @@ final class PlainValues {
             case STRING -> new String(bytes(in), StandardCharsets.UTF_8);
             case BYTES -> bytes(in);
             case LIST -> readList(in, refs, depth + 1);
+            case OTHER_RECORD -> new OtherRecord(readList(in, refs, depth + 1));
             case REF -> refs.apply(Math.toIntExact(varint(in)));
             case BIG_DECIMAL -> {
                 int scale = Math.toIntExact(varint(in));

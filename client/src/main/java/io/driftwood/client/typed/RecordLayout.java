@@ -12,6 +12,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,12 @@ final class RecordLayout {
     private static final ClassValue<RecordLayout> OF_CLASS = new ClassValue<>() {
         @Override
         protected RecordLayout computeValue(Class<?> type) {
-            try {
-                return new RecordLayout(type);
-            } catch (ReflectiveOperationException e) {
-                throw new LinkageError("a slot lacks a method", e);
-            }
+            return new RecordLayout(type, COUNT.getAndIncrement(), List.of(), position -> StoredForms.NONE);
         }
     };
 
     /** Dense in this JVM, so that a schema can keep what it knows of each layout in an array. */
-    final int index = COUNT.getAndIncrement();
+    final int index;
 
     final Class<?> type;
     final boolean isImmutable;
@@ -45,10 +42,10 @@ final class RecordLayout {
     /** Those that are {@link Slot#isMerged merged}. */
     final List<Slot> mergedSlots;
 
-    private final int refCount;
-    private final int longCount;
-    private final int bytesCount;
     private final AddedFields.Known known;
+    /** A new object's fields. Programs count on it to have all those of its type's first declaration, which may be a newer one. */
+    private final AddedFields.Known made;
+
     private final MethodHandle decoder;
     private final MethodHandle encoder;
     private final MethodHandle fromComponents;
@@ -58,30 +55,51 @@ final class RecordLayout {
         return OF_CLASS.get(type);
     }
 
-    private RecordLayout(Class<?> type) throws ReflectiveOperationException {
+    /** The same record, for a heap whose declaration of it came from another version. */
+    RecordLayout inHeap(List<String> originalFields, IntFunction<StoredForms.Conversion> forms) {
+        return new RecordLayout(type, index, originalFields, forms);
+    }
+
+    private RecordLayout(
+            Class<?> type, int index, List<String> originalFields, IntFunction<StoredForms.Conversion> forms) {
+        this.index = index;
         this.type = type;
         shape = RecordShape.of(type);
         isImmutable = type.isAnnotationPresent(Immutable.class);
         List<Component> places = Component.layOut(shape.declarations);
         slots = shape.members.stream()
-                .map(member -> Slot.of(member, places.get(member.position())))
+                .map(member -> Slot.of(member, places.get(member.position()), forms.apply(member.position())))
                 .toList();
         listFields = slots.stream()
                 .filter(slot -> slot.kind().takesList())
                 .mapToInt(Slot::refField)
                 .toArray();
         mergedSlots = slots.stream().filter(Slot::isMerged).toList();
-        refCount = rowLength(places, Component::refField);
-        longCount = rowLength(places, Component::longField);
-        bytesCount = rowLength(places, Component::bytesField);
-        known = new AddedFields.Known(refCount, longCount, bytesCount);
-        decoder = buildDecoder();
-        encoder = buildEncoder();
+        known = countsOf(places);
+        made = originalFields.size() > places.size() ? countsOf(Component.layOut(originalFields)) : known;
+        try {
+            decoder = buildDecoder();
+            encoder = buildEncoder();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("a slot lacks a method", e);
+        }
         fromComponents = shape.constructor
                 .asFixedArity()
                 .asType(shape.constructor.type().generic())
                 .asSpreader(Object[].class, slots.size());
         mayChangeInPlace = slots.stream().anyMatch(Slot::mayChangeInPlace);
+    }
+
+    private static AddedFields.Known countsOf(List<Component> places) {
+        return new AddedFields.Known(
+                rowLength(places, Component::refField),
+                rowLength(places, Component::longField),
+                rowLength(places, Component::bytesField));
+    }
+
+    /** See {@link Schema#isFlat}. */
+    boolean isFlat() {
+        return mergedSlots.isEmpty() && made.equals(known);
     }
 
     private static int rowLength(List<Component> places, ToIntFunction<Component> field) {
@@ -149,7 +167,11 @@ final class RecordLayout {
         Origin origin = originOf(value, heap);
         AddedFields added = origin == null ? null : origin.added();
         return fill(
-                added == null ? Draft.of(number, refCount, longCount, bytesCount) : added.draft(known), value, origin);
+                added == null
+                        ? Draft.of(number, made.refCount(), made.longCount(), made.bytesCount())
+                        : added.draft(known),
+                value,
+                origin);
     }
 
     /** A record that the program constructed, with the fields that a newer program has added to an object of this type. */
@@ -207,9 +229,10 @@ final class RecordLayout {
 
     /** An empty field is the same as none. */
     private boolean hasAddedFields(View object) {
-        for (int field = refCount; field < object.refCount(); field++) if (!object.isNull(field)) return true;
-        for (int field = longCount; field < object.longCount(); field++) if (object.getLong(field) != 0) return true;
-        for (int field = bytesCount; field < object.bytesCount(); field++)
+        for (int field = known.refCount(); field < object.refCount(); field++) if (!object.isNull(field)) return true;
+        for (int field = known.longCount(); field < object.longCount(); field++)
+            if (object.getLong(field) != 0) return true;
+        for (int field = known.bytesCount(); field < object.bytesCount(); field++)
             if (object.getBuffer(field).hasRemaining()) return true;
         return false;
     }
@@ -232,7 +255,7 @@ final class RecordLayout {
         private final Object value;
 
         RecordImage(Object value, int number) {
-            super(number, refCount, longCount, bytesCount, isImmutable);
+            super(number, made.refCount(), made.longCount(), made.bytesCount(), isImmutable);
             this.value = value;
         }
 

@@ -179,6 +179,8 @@ final class RecordShape {
 
     /** An older program wrote fewer components, and a later one may have written more. */
     Object restore(List<?> plain) {
+        if (plain instanceof OtherRecord)
+            throw new WrongTypeException("it holds a " + plain.get(0) + ", and not a " + nameOf(type));
         long stamp = Origins.stamp();
         Object record = construct(plain);
         // The copy of a record that the program constructed is as new as that is.

@@ -31,7 +31,7 @@ final class Rewrites implements Deferred {
     /** For each field, what its latest write that had to wait has stored. Guarded by the transaction, as its own writes are. */
     private final Map<Target, CompletableFuture<@Nullable Object>> waiting = new LinkedHashMap<>();
 
-    private record Target(long object, Slot slot) {}
+    private record Target(long object, int position) {}
 
     /** @param layouts gives an object's, or null if this program has none for its type */
     Rewrites(Transaction tx, Function<View, @Nullable RecordLayout> layouts) {
@@ -39,26 +39,26 @@ final class Rewrites implements Deferred {
         this.layouts = layouts;
     }
 
-    void set(Ref object, Field<?, ?> field, @Nullable Object value) {
+    void set(Ref object, Class<?> type, Slot slot, @Nullable Object value) {
         // This runs the application's code, which may wait for the loop, and the loop needs the monitor.
-        Object written = field.slot.flatten(value);
+        Object written = slot.flatten(value);
         if (object.isPending()) {
             // It has to wait only if an untyped call gave the new object another's list.
-            CompletableFuture<@Nullable Object> stored = storedIn(object, field);
+            CompletableFuture<@Nullable Object> stored = storedIn(object, type, slot);
             Object old = hasCome(stored) ? stored.join() : tx.await(stored);
-            field.slot.storePlain(field.slot.merge(old, written), new Writes(tx, object));
+            slot.storePlain(slot.merge(old, written), new Writes(tx, object));
             return;
         }
         synchronized (tx.monitor()) {
-            setPlain(object, field, written);
+            setPlain(object, type, slot, written);
         }
     }
 
-    private void setPlain(Ref object, Field<?, ?> field, @Nullable Object written) {
-        Slot slot = field.slot;
-        CompletableFuture<@Nullable Object> earlier = waiting.get(new Target(object.id(), slot));
+    private void setPlain(Ref object, Class<?> type, Slot slot, @Nullable Object written) {
+        CompletableFuture<@Nullable Object> earlier =
+                waiting.get(new Target(object.id(), slot.member().position()));
         CompletableFuture<@Nullable Object> stored =
-                earlier == null || hasCome(earlier) ? storedIn(object, field) : earlier;
+                earlier == null || hasCome(earlier) ? storedIn(object, type, slot) : earlier;
         if (hasCome(stored)) {
             slot.storePlain(slot.merge(stored.join(), written), new Writes(tx, object));
             return;
@@ -71,18 +71,24 @@ final class Rewrites implements Deferred {
                 tx.setLater(object, () -> slot.storePlain(written, writes), merged.thenApply(value -> () -> {
                     if (value != copy) slot.storePlain(value, writes);
                 }));
-        waiting.put(new Target(object.id(), slot), isSet.<@Nullable Object>thenApply(done -> merged.join()));
+        waiting.put(
+                new Target(object.id(), slot.member().position()),
+                isSet.<@Nullable Object>thenApply(done -> merged.join()));
+    }
+
+    private static boolean isOf(@Nullable RecordLayout layout, Class<?> type) {
+        return layout != null && layout.type == type;
     }
 
     private static boolean hasCome(CompletableFuture<?> value) {
         return value.isDone() && !value.isCompletedExceptionally();
     }
 
-    private CompletableFuture<@Nullable Object> storedIn(Ref object, Field<?, ?> field) {
+    private CompletableFuture<@Nullable Object> storedIn(Ref object, Class<?> type, Slot slot) {
         // The commit fails if the object is of another type.
         return tx.recall(object)
-                .<@Nullable Object>thenCompose(view ->
-                        layouts.apply(view) == field.layout ? storedIn(view, field.slot) : completedFuture(null));
+                .<@Nullable Object>thenCompose(
+                        view -> isOf(layouts.apply(view), type) ? storedIn(view, slot) : completedFuture(null));
     }
 
     /** Gives null if there is nothing to keep, and so seldom has to read the value's handles. */
@@ -103,13 +109,12 @@ final class Rewrites implements Deferred {
     }
 
     /** The fields of an object that is to take another's place, or null at once if it inherits nothing. */
-    CompletableFuture<@Nullable Draft> replacing(View old, Object value) {
-        RecordLayout layout = RecordLayout.of(value.getClass());
+    CompletableFuture<@Nullable Draft> replacing(View old, RecordLayout layout, Object value) {
         RecordLayout oldLayout = layouts.apply(old);
         boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
-        Structure.Nulls nulls = oldLayout == layout ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
+        Structure.Nulls nulls = isOf(oldLayout, layout.type) ? Structure.Nulls.COUNT : Structure.Nulls.IGNORE;
         if (!isRecord || (oldLayout != null && !oldLayout.hasMoreIn(old, nulls))) return completedFuture(null);
-        if (oldLayout != layout)
+        if (!isOf(oldLayout, layout.type))
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
         if (ReadRecords.has(value)) return completedFuture(null);

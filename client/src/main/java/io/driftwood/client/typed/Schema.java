@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A later version of a program may add components at the end of a record. Older objects give null, zero or empty for
  * them, and older programs don't see them, but keep them when they write. It may also widen a number, rename a component with {@link HeapName}, or take
- * one out with {@link Retired}. Any other change is a {@link DeclarationException}.
+ * one out with {@link Retired}. The versions may declare in any order. Any other change is a {@link DeclarationException}.
  */
 public final class Schema {
     private static final int[] NO_FIELDS = {};
@@ -112,7 +112,7 @@ public final class Schema {
 
     /** A record as the untyped calls take it. If it was read with more than it has a place for, the draft has that too. */
     public Draft encode(Object value) {
-        RecordLayout layout = RecordLayout.of(value.getClass());
+        RecordLayout layout = layoutFor(value);
         return layout.draft(value, number(layout), heap);
     }
 
@@ -127,16 +127,16 @@ public final class Schema {
     /** A shorter way to a new object's bytes. Null if the record was read with more than it has a place for. */
     @Nullable
     ImageBuilder imageOf(Record value) {
-        RecordLayout layout = RecordLayout.of(value.getClass());
+        RecordLayout layout = layoutFor(value);
         return layout.imageOf(value, number(layout));
     }
 
     /**
      * For collections: whether all that a newer program can add to such a record shows in its object's number of fields. It does not if the
-     * record holds another, or a number that reads rounded once it has been widened.
+     * record holds another, or a number that reads rounded once it has been widened, or if a newer program declared it first.
      */
     public boolean isFlat(Object value) {
-        return RecordLayout.of(value.getClass()).mergedSlots.isEmpty();
+        return layoutFor(value).isFlat();
     }
 
     /** A record from what an untyped call read. If it has lists, the call must have followed them. */
@@ -232,6 +232,15 @@ public final class Schema {
                 Lists.missingFrom(view, this::listFields, read).thenApply(lists -> snapshot(object, view, lists)));
     }
 
+    RecordLayout layoutFor(Object record) {
+        return numbers.current().inHeap(RecordLayout.of(record.getClass()));
+    }
+
+    /** The slot that reads and writes the field's values in this heap. */
+    Slot slotOf(Field<?, ?> field) {
+        return numbers.current().inHeap(field.layout).slots.get(field.position);
+    }
+
     int number(RecordLayout layout) {
         return numbers.current().numberOf(layout);
     }
@@ -244,7 +253,7 @@ public final class Schema {
     /** The object's own number, which must be one of those of the field's type. */
     int numberOf(View object, Field<?, ?> field) {
         TypeNumbers known = numbers.currentFor(object.type());
-        if (known.layoutOf(object.type()) == field.layout) return object.type();
+        if (known.layoutOf(object.type()) == known.inHeap(field.layout)) return object.type();
         checkIsNotShort(known, object);
         throw new WrongTypeException("expected a " + RecordShape.nameOf(field.layout.type) + ", but found " + object);
     }

@@ -80,11 +80,16 @@ final class SimpleTypes {
 
     /** Whether one declaration is the other, or the other with some of its numbers made wider. */
     static boolean widens(String from, String to) {
-        List<String> before = List.of(from.split("(?<=[<,>])|(?=[<,>])", -1));
-        List<String> after = List.of(to.split("(?<=[<,>])|(?=[<,>])", -1));
+        List<String> before = wordsOf(from);
+        List<String> after = wordsOf(to);
         if (before.size() != after.size()) return false;
         for (int i = 0; i < before.size(); i++) if (!isWider(before.get(i), after.get(i))) return false;
         return true;
+    }
+
+    /** Each bracket and comma is a word too. */
+    static List<String> wordsOf(String declaration) {
+        return List.of(declaration.split("(?<=[<,>])|(?=[<,>])", -1));
     }
 
     private static boolean isWider(String from, String to) {

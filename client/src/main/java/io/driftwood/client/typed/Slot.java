@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target what a handle or a list's handles point to, or else {@code Object}
  */
-record Slot(RecordShape.Member member, Kind kind, int refField, int longField, int bytesField, Class<?> target) {
+record Slot(
+        RecordShape.Member member,
+        Kind kind,
+        int refField,
+        int longField,
+        int bytesField,
+        Class<?> target,
+        StoredForms.Conversion form) {
     private static final byte[] NO_BYTES = {};
     private static final Map<Class<?>, String> OWN_READERS =
             Map.of(long.class, "readLong", int.class, "readInt", Handle.class, "readHandle");
@@ -46,11 +53,11 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         }
     }
 
-    static Slot of(RecordShape.Member member, Component place) {
+    static Slot of(RecordShape.Member member, Component place, StoredForms.Conversion form) {
         Kind kind = Kind.of(place.type());
         List<Class<?>> leadsTo = member.type().leadsTo();
         Class<?> target = leadsTo.size() == 1 ? leadsTo.get(0) : Object.class;
-        return new Slot(member, kind, place.refField(), place.longField(), place.bytesField(), target);
+        return new Slot(member, kind, place.refField(), place.longField(), place.bytesField(), target, form);
     }
 
     /** Whether equal values always have equal fields, so that a shard can compare them. */
@@ -122,7 +129,11 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
     @Nullable
     Object plainIn(View view, IntFunction<Object> refs) {
         if (kind == Kind.NUMBER) return Double.longBitsToDouble(readLong(view));
-        return PlainValues.decode(readBytes(view), refs);
+        return form.fromStored(PlainValues.decode(readBytes(view), refs));
+    }
+
+    private byte[] encode(@Nullable Object plain, List<Ref> refs) {
+        return PlainValues.encode(form.toStored(plain), refs);
     }
 
     @Nullable
@@ -155,8 +166,8 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
     void storePlain(@Nullable Object plain, Sink sink) {
         List<Ref> refs = new ArrayList<>();
         if (kind == Kind.NUMBER) sink.setLong(longField, toLong(plain));
-        else if (kind == Kind.VALUE) sink.setBytes(bytesField, PlainValues.encode(plain, refs));
-        else storeWithHandles(PlainValues.encode(plain, refs), refs, sink);
+        else if (kind == Kind.VALUE) sink.setBytes(bytesField, encode(plain, refs));
+        else storeWithHandles(encode(plain, refs), refs, sink);
     }
 
     private void storeWithHandles(byte[] bytes, List<Ref> refs, Sink sink) {
@@ -201,7 +212,7 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
             if (kind == Kind.BYTES) return (byte[]) Objects.requireNonNull(value);
             // An empty list is stored as an object that is older than the field has it, so that the two compare equal.
             if (value != null && value.equals(member.type().absent())) return NO_BYTES;
-            if (kind != Kind.STRING) return PlainValues.encode(member.type().flatten(value, 0), refs);
+            if (kind != Kind.STRING) return encode(member.type().flatten(value, 0), refs);
             return value == null
                     ? new byte[] {Component.NULL_STRING}
                     : Utf8.encode((String) value, BadArgumentException::new);
@@ -225,7 +236,7 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
                 case STRING -> readString(view);
                 case BYTES -> readBytes(view);
                 case VALUE, VALUE_WITH_HANDLES ->
-                    member.type().restore(PlainValues.decode(readBytes(view), i -> lists.element(view, refField, i)));
+                    member.type().restore(plainIn(view, i -> lists.element(view, refField, i)));
             };
         } catch (RuntimeException e) {
             throw member.cannotRead(e);

@@ -131,6 +131,7 @@ sealed interface Structure {
         @Override
         public boolean hasMore(@Nullable Object stored, Nulls nulls) {
             if (stored == null) return false;
+            if (stored instanceof OtherRecord) return true;
             RecordShape shape = RecordShape.of(type);
             List<?> components = (List<?>) stored;
             for (RecordShape.Member member : shape.members) {
@@ -148,6 +149,7 @@ sealed interface Structure {
 
         @Override
         public Object look(Object plain, Sight sight) {
+            if (plain instanceof OtherRecord) return Map.entry(OtherRecord.class, lookOfAny(plain));
             RecordShape shape = RecordShape.of(type);
             List<?> components = (List<?>) plain;
             List<@Nullable Object> looks = new ArrayList<>();
@@ -162,6 +164,8 @@ sealed interface Structure {
 
         @Override
         public Object mergeWithMore(Object stored, Object written) {
+            if (stored instanceof OtherRecord other)
+                throw wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
             if (written instanceof Flattened record && record.wasRead()) return written;
             boolean keepsRetired = RecordShape.of(type).hasRetiredValues((List<?>) stored)
                     && look(stored, Sight.KNOWN).equals(look(written, Sight.KNOWN));

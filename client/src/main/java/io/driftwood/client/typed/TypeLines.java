@@ -60,7 +60,13 @@ final class TypeLines {
             if (mayGain(line, record, before))
                 entries.set(line, entries.get(line).withFieldsOf(record));
         }
-        if (lineToWrite(entries, record) >= 0) return;
+        // One that adds a field is the latest version, so none of its numbers may be narrower.
+        boolean isInOrder = before.isEmpty()
+                || before.stream()
+                        .anyMatch(entry ->
+                                entry.fields().size() >= record.fields().size()
+                                        || entry.widensTo(record, entry.fields().size()));
+        if (isInOrder && lineToWrite(entries, record) >= 0) return;
         for (Entry entry : before) entry.checkFor(record);
         throw notVouchedFor(before.get(0), recoveries);
     }
@@ -134,6 +140,8 @@ final class TypeLines {
                 && IntStream.of(lines)
                         .anyMatch(
                                 line -> constants.containsAll(entries.get(line).olderThanAnyOf(constants)));
-        if (!isOlder) entries.set(last, entries.get(last).reconcileConstants(constants));
+        boolean isOlderThanAll = IntStream.of(lines)
+                .allMatch(line -> entries.get(line).originalFields().containsAll(constants));
+        if (!isOlder && !isOlderThanAll) entries.set(last, entries.get(last).reconcileConstants(constants));
     }
 }

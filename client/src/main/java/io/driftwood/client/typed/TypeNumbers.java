@@ -1,7 +1,9 @@
 package io.driftwood.client.typed;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Which number each of a schema's records has, by one reading of the registry. It never changes. */
@@ -13,6 +15,9 @@ final class TypeNumbers {
 
     /** By {@link RecordLayout#index}. */
     private final boolean[] hasSeveralLines;
+
+    /** By {@link RecordLayout#index}: each as it lies {@link RecordLayout#inHeap in this heap}. */
+    private final RecordLayout[] inHeap;
 
     /** By line of the registry. Null unless the line lists all of the layout's fields: see {@link TypeLines}. */
     private final @Nullable RecordLayout[] layouts;
@@ -27,10 +32,24 @@ final class TypeNumbers {
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
         hasSeveralLines = new boolean[numberOfLayout.length];
         layouts = new RecordLayout[entries.size()];
-        for (RecordLayout layout : declared) {
-            TypeRegistry.Entry record = TypeRegistry.Entry.of(layout);
+        inHeap = new RecordLayout[numberOfLayout.length];
+        Spelling spelling = new Spelling(entries);
+        Map<Class<?>, List<String>> fields = new HashMap<>();
+        for (RecordLayout own : declared)
+            fields.put(own.type, spelling.of(TypeRegistry.Entry.of(own)).fields());
+        boolean isRespelled = declared.stream().anyMatch(own -> !own.shape.declarations.equals(fields.get(own.type)));
+        StoredForms forms = new StoredForms(fields);
+        for (RecordLayout own : declared) {
+            TypeRegistry.Entry record = spelling.of(TypeRegistry.Entry.of(own));
             int[] lines = TypeLines.linesOf(entries, record.name());
-            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + TypeLines.lineToWrite(entries, record);
+            int toWrite = TypeLines.lineToWrite(entries, record);
+            List<String> original = entries.get(toWrite).originalFields();
+            RecordLayout layout =
+                    isRespelled || original.size() > record.fields().size()
+                            ? own.inHeap(original, position -> forms.of(own.type, position))
+                            : own;
+            inHeap[layout.index] = layout;
+            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + toWrite;
             hasSeveralLines[layout.index] = lines.length > 1;
             for (int line : lines) {
                 if (entries.get(line).lists(record)) layouts[line] = layout;
@@ -52,6 +71,12 @@ final class TypeNumbers {
         int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
         if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
         return number;
+    }
+
+    /** What reads and writes the record's objects. The layout of its class will do for all else. */
+    RecordLayout inHeap(RecordLayout layout) {
+        numberOf(layout);
+        return inHeap[layout.index];
     }
 
     boolean hasSeveralLines(RecordLayout layout) {

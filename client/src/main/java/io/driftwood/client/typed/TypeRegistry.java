@@ -87,11 +87,21 @@ final class TypeRegistry {
             return record.fields.size() <= fields.size() && agreesWith(record);
         }
 
-        /** Whether the record may also make them. Its numbers may be wider than they first were. */
+        /** Whether the record may also make them. It must be a later version than the first that was declared, or an earlier one. */
         boolean admits(Entry record) {
+            int size = record.fields.size();
             return lists(record)
-                    && record.fields.size() >= original
-                    && IntStream.range(0, record.fields.size()).allMatch(i -> fits(i, record));
+                    && ((size >= original && widensTo(record, original))
+                            || (size <= original && record.widensTo(this, size)));
+        }
+
+        /** Whether the first so many fields of the other are these, but for numbers that are wider. */
+        boolean widensTo(Entry other, int count) {
+            return IntStream.range(0, count).allMatch(i -> fits(i, other));
+        }
+
+        List<String> originalFields() {
+            return fields.subList(0, original);
         }
 
         private boolean fits(int i, Entry record) {
@@ -204,7 +214,12 @@ final class TypeRegistry {
         int era = heap.typesEra();
         return change(heap, entries -> {
             TypeLines lines = new TypeLines(entries, era, recoveries == era ? era : 0);
-            for (RecordLayout layout : layouts) lines.declareRecord(Entry.of(layout));
+            List<Entry> withOwnEnums = new ArrayList<>(entries);
+            for (Class<?> type : enums)
+                withOwnEnums.add(
+                        new Entry(Entry.ENUM + RecordShape.nameOf(type), false, 0, ValueTypes.alternativesOf(type)));
+            Spelling spelling = new Spelling(withOwnEnums);
+            for (RecordLayout layout : layouts) lines.declareRecord(spelling.of(Entry.of(layout)));
             for (Class<?> type : enums) {
                 List<String> alternatives = ValueTypes.alternativesOf(type);
                 if (!type.isEnum()) lines.checkMayGainRecords(RecordShape.nameOf(type), alternatives);

@@ -42,7 +42,7 @@ public final class TypedTransaction implements Context {
     }
 
     public <T, V> CompletableFuture<V> getAsync(Handle<T> object, Field<T, V> field) {
-        Slot slot = field.slot;
+        Slot slot = schema.slotOf(field);
         CompletableFuture<View> found = schema.withTypes(viewOf(object.ref(), field))
                 .thenApply(view -> {
                     schema.numberOf(view, field);
@@ -147,7 +147,9 @@ public final class TypedTransaction implements Context {
     }
 
     private CompletableFuture<Draft> replacing(View old, Object value) {
-        return rewrites().replacing(old, value).thenApply(merged -> merged != null ? merged : schema.encode(value));
+        return rewrites()
+                .replacing(old, schema.layoutFor(value), value)
+                .thenApply(merged -> merged != null ? merged : schema.encode(value));
     }
 
     private Rewrites rewrites() {
@@ -177,7 +179,7 @@ public final class TypedTransaction implements Context {
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
         Ref ref = object.ref();
         beginWrite(ref, field);
-        if (field.slot.isMerged()) rewrites().set(ref, field, value);
+        if (field.slot.isMerged()) rewrites().set(ref, field.layout.type, schema.slotOf(field), value);
         else field.slot.store(value, new Rewrites.Writes(tx, ref));
     }
 

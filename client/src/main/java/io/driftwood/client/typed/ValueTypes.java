@@ -8,13 +8,13 @@ import io.driftwood.client.WrongTypeException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,7 +89,9 @@ final class ValueTypes {
         }
         if (raw == Optional.class) return ofOptional(of(arguments[0], label), label);
         if (raw == List.class) return ofCollection("List", of(arguments[0], label), Collections::unmodifiableList);
-        if (raw == Set.class) return ofCollection("Set", of(arguments[0], label), Hashed::set);
+        if (raw == Set.class)
+            return ofCollection(
+                    "Set", of(arguments[0], label), all -> Collections.unmodifiableSet(new LinkedHashSet<>(all)));
         return raw == Map.class ? ofMap(of(arguments[0], label), of(arguments[1], label)) : null;
     }
 
@@ -232,11 +234,10 @@ final class ValueTypes {
                 },
                 plain -> {
                     List<?> turns = (List<?>) plain;
-                    List<Map.Entry<@Nullable Object, @Nullable Object>> entries = new ArrayList<>();
+                    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
                     for (int i = 0; i < turns.size(); i += 2)
-                        entries.add(new AbstractMap.SimpleImmutableEntry<>(
-                                keys.restore(turns.get(i)), values.restore(turns.get(i + 1))));
-                    return Hashed.map(entries);
+                        map.put(keys.restore(turns.get(i)), values.restore(turns.get(i + 1)));
+                    return Collections.unmodifiableMap(map);
                 });
     }
 }

@@ -128,9 +128,38 @@ class DeclarationFormatTest {
                 fieldsOf(call));
     }
 
+    sealed interface Mooring {}
+
+    @HeapName("B")
+    record Buoy(long number) implements Mooring {}
+
+    @HeapName("P")
+    record Pier(long number) implements Mooring {}
+
+    record Stay(List<Mooring> at) {}
+
+    @Test
+    void aRecordThatHasBecomeOneOfSeveralStillGoesWithoutItsName() {
+        StoredForms forms = new StoredForms(Map.of(
+                Stay.class,
+                List.of("List<record B> at"),
+                Buoy.class,
+                List.of("long number"),
+                Pier.class,
+                List.of("long number")));
+        RecordLayout inHeap = RecordLayout.of(Stay.class).inHeap(List.of(), at -> forms.of(Stay.class, at));
+        assertEquals(
+                List.of("bytes 0 0704" + "07020302" + "0e04050250" + "07020304", "ref 0 null"),
+                fieldsOf(inHeap, new Stay(List.of(new Buoy(1), new Pier(2)))));
+    }
+
     private static List<String> fieldsOf(Record value) {
+        return fieldsOf(RecordLayout.of(value.getClass()), value);
+    }
+
+    private static List<String> fieldsOf(RecordLayout layout, Record value) {
         List<String> fields = new ArrayList<>();
-        RecordLayout.of(value.getClass()).store(value, new Slot.Sink() {
+        layout.store(value, new Slot.Sink() {
             @Override
             public void setRef(int field, @Nullable Ref ref) {
                 fields.add("ref " + field + " " + ref);

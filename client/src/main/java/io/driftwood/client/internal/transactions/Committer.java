@@ -240,6 +240,7 @@ public final class Committer {
 
         /** Every request is made before any is sent, so one that is too large changes nothing. */
         private void send() {
+            changes.created().beforeCommit.accept(blanks);
             CommitEncoder encoder = new CommitEncoder(changes.created(), blanks, forwarding);
             decision = new Decision(encoder);
             int longest = decision.ops.length();

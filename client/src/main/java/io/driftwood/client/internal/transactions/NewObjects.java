@@ -4,6 +4,7 @@ import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.SizeClasses;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that one attempt is making, by their {@link io.driftwood.wire.Refs#name names}, which count from 0. */
@@ -17,7 +18,15 @@ public final class NewObjects {
 
     private int count;
 
+    /** Is told the ids that they will have, each time that a commit is about to be sent. */
+    final Consumer<long[]> beforeCommit;
+
     public NewObjects(int capacity) {
+        this(capacity, ids -> {});
+    }
+
+    public NewObjects(int capacity, Consumer<long[]> beforeCommit) {
+        this.beforeCommit = beforeCommit;
         places = new Where[capacity];
         images = new byte[capacity][];
     }
