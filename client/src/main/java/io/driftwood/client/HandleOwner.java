@@ -167,6 +167,10 @@ final class HandleOwner {
         }
     }
 
+    boolean isAutomatic() {
+        return automatic;
+    }
+
     boolean isClosed() {
         HandleOwner scope = adopter;
         return closed || (scope != null && scope.closed);

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A handle's hash never changes, so that of a transaction's new object can be in a set or a map before the commit. A batch's handle has none until then.
  */
 public final class Ref {
+    private static final AtomicReferenceFieldUpdater<Ref, @Nullable Object> RECORD =
+            AtomicReferenceFieldUpdater.<Ref, @Nullable Object>newUpdater(Ref.class, Object.class, "record");
+
     final HandleOwner owner;
 
     /** Changes once, if a batch made this handle: from NULL to a name in that batch, and at its commit to the id. */
@@ -19,6 +23,9 @@ public final class Ref {
     /** Set once, if at all. */
     @Nullable
     EarlyHash earlyHash;
+
+    /** See {@link #tieTo}. */
+    private volatile @Nullable Object record;
 
     Ref(HandleOwner owner, long id) {
         this.owner = owner;
@@ -52,6 +59,18 @@ public final class Ref {
      */
     public void keepInClient(Object holder, Object kept) {
         owner.engine.keepFor(holder, kept);
+    }
+
+    /**
+     * For the typed layer: has this very handle remember the record that it was read into, and says whether it does. It won't if it has
+     * another, or if keeping the record's other handles reachable could keep their objects alive.
+     */
+    public boolean tieTo(Object read) {
+        return !owner.isAutomatic() && !isPending() && RECORD.compareAndSet(this, null, read);
+    }
+
+    public boolean isTiedTo(Object read) {
+        return record == read;
     }
 
     /** Whether it is for an object of a transaction or batch that has not committed. */

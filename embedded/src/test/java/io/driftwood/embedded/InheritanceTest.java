@@ -129,6 +129,27 @@ class InheritanceTest {
     }
 
     @Test
+    void aRecordThatWasReadIsToldFromACopyThatHasItsVeryHandle() {
+        @HeapName("Link")
+        record OldLink(Handle<OldFare> fare) {}
+        @HeapName("Link")
+        record NewLink(Handle<NewFare> fare, long owes) {}
+
+        Schema schema = Schema.declare(heap, OldLink.class);
+        TypedScope late = Schema.declare(heap, NewLink.class).in(now.raw());
+        Handle<NewFare> fare = now.allocate(NewFare.class, ANN);
+        Handle<NewLink> debt = late.allocate(NewLink.class, new NewLink(fare, 500));
+        for (TypedScope early : List.of(schema.in(old.raw()), schema.in(heap.automatic()))) {
+            OldLink read = early.get(early.allocate(OldLink.class, new OldLink(fare.as(OldFare.class))));
+            List<Long> owed = Stream.of(read, new OldLink(read.fare))
+                    .map(link -> early.transact(tx -> tx.createInPlaceOf(debt, link)))
+                    .map(made -> late.get(made.as(NewLink.class)).owes)
+                    .toList();
+            assertEquals(List.of(0L, 500L), owed);
+        }
+    }
+
+    @Test
     void oneOfTwoLookalikesCanBeRemovedByKeepingTheVeryOther() {
         NewFare twin = new NewFare("Ann", 0);
         Handle<NewCabin> cabin = now.allocate(NewCabin.class, new NewCabin(ANN, List.of(ANN, twin), 0));

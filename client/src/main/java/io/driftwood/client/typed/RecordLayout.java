@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +47,7 @@ final class RecordLayout {
     /** A new object's fields. Programs count on it to have all those of its type's first declaration, which may be a newer one. */
     private final AddedFields.Known made;
 
+    private final IntFunction<StoredForms.Conversion> forms;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
     private final MethodHandle fromComponents;
@@ -63,6 +65,7 @@ final class RecordLayout {
     private RecordLayout(
             Class<?> type, int index, List<String> originalFields, IntFunction<StoredForms.Conversion> forms) {
         this.index = index;
+        this.forms = forms;
         this.type = type;
         shape = RecordShape.of(type);
         isImmutable = type.isAnnotationPresent(Immutable.class);
@@ -95,6 +98,21 @@ final class RecordLayout {
                 rowLength(places, Component::refField),
                 rowLength(places, Component::longField),
                 rowLength(places, Component::bytesField));
+    }
+
+    /** Turns an object's components from their {@link StoredForms stored forms} into this program's, as they are asked for. */
+    List<?> fromStored(List<?> components) {
+        return new AbstractList<@Nullable Object>() {
+            @Override
+            public @Nullable Object get(int position) {
+                return forms.apply(position).fromStored(components.get(position));
+            }
+
+            @Override
+            public int size() {
+                return components.size();
+            }
+        };
     }
 
     /** See {@link Schema#isFlat}. */
@@ -142,7 +160,7 @@ final class RecordLayout {
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
         }
-        ReadRecords.add(record);
+        ReadRecords.addObject(record);
         shape.origins.sweep();
         boolean hasAdded = hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {

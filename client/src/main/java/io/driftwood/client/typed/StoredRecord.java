@@ -19,17 +19,17 @@ public final class StoredRecord {
     private final boolean isImmutable;
     private final List<Component> components;
     private final List<?> plain;
-    private final @Nullable Class<?> own;
+    private final @Nullable RecordLayout own;
     private final Function<String, List<Component>> declarations;
     private @Nullable Object asOwn;
 
-    /** @param own this program's class for it, if it has one */
+    /** @param own this program's layout for it, if it has one */
     StoredRecord(
             String name,
             boolean isImmutable,
             List<Component> components,
             List<?> plain,
-            @Nullable Class<?> own,
+            @Nullable RecordLayout own,
             Function<String, List<Component>> declarations) {
         this.name = name;
         this.isImmutable = isImmutable;
@@ -45,19 +45,18 @@ public final class StoredRecord {
 
     /** What this program would read. */
     public <T> T as(Class<T> expected) {
-        if (own == null
-                || !expected.isAssignableFrom(own)
-                || components.size() < RecordShape.of(own).declarations.size())
+        if (own == null || !expected.isAssignableFrom(own.type) || components.size() < own.shape.declarations.size())
             throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but found a " + name);
-        if (asOwn == null) asOwn = RecordShape.of(own).construct(plain);
+        if (asOwn == null) asOwn = own.shape.construct(own.fromStored(plain));
         return expected.cast(asOwn);
     }
 
     /** The same with {@link Floats#readOtherwise other roundings}, or null if none of its numbers has any. */
     public <T> @Nullable T roundedOtherwise(Class<T> expected, Set<String> floatsElsewhere) {
         Class<?> type = as(expected).getClass();
-        Object other = Floats.readOtherwise(type, plain, floatsElsewhere);
-        return other == plain ? null : expected.cast(RecordShape.of(type).construct((List<?>) other));
+        List<?> read = requireNonNull(own).fromStored(plain);
+        Object other = Floats.readOtherwise(type, read, floatsElsewhere);
+        return other == read ? null : expected.cast(RecordShape.of(type).construct((List<?>) other));
     }
 
     /** Whether only a program's {@link Codec} can read a component. */
@@ -100,11 +99,22 @@ public final class StoredRecord {
         return Handle.ofNullable(Object.class, (Ref) plainOf(component));
     }
 
+    /** Null also if the record is one of a sealed interface's, and the component holds another of them. */
     public @Nullable StoredRecord nested(String component, String record) {
-        if (!typeOf(component).equals(NESTED + record)) throw isNo(component, record);
-        if (!(plainOf(component) instanceof List<?> inner)) return null;
+        boolean isSealed = typeOf(component).startsWith("sealed ");
+        if (!isSealed && !typeOf(component).equals(NESTED + record)) throw isNo(component, record);
+        if (!(plainOf(component) instanceof List<?> stored)) return null;
+        boolean isNamed = isSealed || stored instanceof OtherRecord;
+        if (isNamed && !record.equals(stored.get(0))) return null;
+        List<?> inner = isNamed ? (List<?>) stored.get(1) : stored;
         RecordShape.Member member = ownMember(component);
-        Class<?> type = member != null && member.javaType().isRecord() ? member.javaType() : null;
+        RecordLayout type = member == null
+                ? null
+                : ValueTypes.leavesOf(member.javaType())
+                        .filter(leaf -> RecordShape.nameOf(leaf).equals(record))
+                        .map(RecordLayout::of)
+                        .findAny()
+                        .orElse(null);
         return new StoredRecord(record, isImmutable, declarations.apply(record), inner, type, declarations);
     }
 
@@ -126,8 +136,7 @@ public final class StoredRecord {
     private RecordShape.@Nullable Member ownMember(String component) {
         int position = positionOf(component);
         if (own != null)
-            for (RecordShape.Member member : RecordShape.of(own).members)
-                if (member.position() == position) return member;
+            for (RecordShape.Member member : own.shape.members) if (member.position() == position) return member;
         return null;
     }
 

@@ -109,11 +109,6 @@ public final class StoredRecords {
                 lists.put(each.refField(), fields.list(each.refField(), read));
         return CompletableFuture.allOf(lists.values().toArray(CompletableFuture[]::new))
                 .thenApply(all -> new StoredRecord(
-                        name,
-                        fields.isImmutable(),
-                        components,
-                        fields.asPlain(components, lists),
-                        own == null ? null : own.type,
-                        known::named));
+                        name, fields.isImmutable(), components, fields.asPlain(components, lists), own, known::named));
     }
 }

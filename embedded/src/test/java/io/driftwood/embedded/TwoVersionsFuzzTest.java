@@ -1,0 +1,53 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.testing.Slow;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An older and a newer program make random calls on objects, maps, lists, indexes and channels, in scopes and in transactions. The {@link
+ * VersionModel} says what each must read and when it must be refused, and every search must equal a scan. For more seeds, give {@code
+ * -DversionSeeds}.
+ */
+@Slow
+class TwoVersionsFuzzTest {
+    private static final int SEEDS = Integer.getInteger("versionSeeds", 6);
+    private static final int STEPS = 400;
+
+    @Test
+    void whenTheOlderDeclaresFirst() throws Exception {
+        runSeeds(false);
+    }
+
+    @Test
+    void whenTheNewerDeclaresFirst() throws Exception {
+        runSeeds(true);
+    }
+
+    private static void runSeeds(boolean isNewerFirst) throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.start();
+                Driftwood heap = cluster.connect();
+                ExecutorService threads = Executors.newFixedThreadPool(6)) {
+            List<Callable<Integer>> runs = LongStream.range(0, SEEDS)
+                    .<Callable<Integer>>mapToObj(seed -> () -> {
+                        try (TwoVersionsRun run =
+                                new TwoVersionsRun(heap, 2 * seed + (isNewerFirst ? 1 : 0), isNewerFirst)) {
+                            run.run(STEPS);
+                            return run.refusals;
+                        }
+                    })
+                    .toList();
+            int refusals = 0;
+            for (Future<Integer> run : threads.invokeAll(runs)) refusals += run.get();
+            assertTrue(refusals > 0 && refusals < SEEDS * STEPS / 5, refusals + " steps were refused");
+        }
+    }
+}
