@@ -219,7 +219,7 @@ final class ClusterMembership {
     private void onHeartbeatAck(long term, int coordinator) {
         heartbeats.acknowledged(term, coordinator);
         // F6. What it knows of the shards here has been passed on by now.
-        self.loops.tellMembers(members -> members.awaitWitnesses(_ -> false));
+        self.loops.tellMembersNews("witnesses heard", members -> members.awaitWitnesses(_ -> false));
         refusal = null;
     }
 

@@ -74,7 +74,7 @@ final class CommitWitness {
     }
 
     private void holdTo(List<Commit> commits, int witness) {
-        self.loops.tellMembers(members -> {
+        self.loops.tellMembersNews("witness " + witness, members -> {
             for (Commit commit : commits) members.witnessed(commit.group, commit.position, witness);
         });
     }
@@ -84,7 +84,7 @@ final class CommitWitness {
         Commit directory = latest.get(Refs.DIRECTORY);
         // So may one that this node has yet to hear from.
         boolean marks = directory == null || directory.position.past() != 0;
-        self.loops.tellMembers(members -> members.markFoundings(marks));
+        self.loops.tellMembersNews("restart", members -> members.markFoundings(marks));
     }
 
     /** Nothing is taken from a node of another past, or the cluster could not go on once that node was taken away. */

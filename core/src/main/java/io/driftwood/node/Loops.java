@@ -1,6 +1,8 @@
 package io.driftwood.node;
 
 import io.driftwood.gc.GcCommandHandler;
+import io.driftwood.node.loops.FrameExchange;
+import io.driftwood.node.loops.LoopMail;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  *       group belongs to one of them ({@link LoopLayout}). What replication knows of a disk, it knows for each group, so a log that is
  *       missing, old or damaged is a lost or old disk for its groups, and no others.
  *   <li>From then on a loop's log and members are its own thread's. The main loop only posts it messages: frames, maps and orders.
- *       They arrive in order, and an order is never overtaken by a later frame.
+ *       They arrive in order, and an order is never overtaken by a later frame. Only news may be, or be left out ({@link LoopMail}).
  *   <li>Each loop posts a view of itself at every tick. Heartbeats and health are made of the latest views, so they never wait for a
  *       loop. One that has posted none for a while is reported as a failing disk is.
  *   <li>What must hold for the whole node, such as a founding's switch, is asked of every loop, and goes on when all have answered.
@@ -51,7 +53,6 @@ final class Loops {
 
     final NodeLoop main;
 
-    private final Loop loop;
     private final LoopLayout layout;
     private final List<Peer> others = new ArrayList<>();
     private final DiskSharing diskSharing;
@@ -92,7 +93,6 @@ final class Loops {
             HostProcess host,
             MemoryBudget memory,
             Ways ways) {
-        this.loop = loop;
         stalledTicks = STALLED_AFTER_NS / settings.directory().tickNs();
         List<HostProcess.AddedLoop> added = new ArrayList<>();
         List<Storage> logs = new ArrayList<>(List.of(first));
@@ -142,7 +142,26 @@ final class Loops {
     private void tell(int number, Consumer<NodeLoop> order) {
         NodeLoop target = number == 0 ? main : others.get(number - 1).actor.state;
         if (number == 0) order.accept(target);
-        else target.self.loop().post(() -> order.accept(target));
+        else exchangeWith(number).main.mail.post(() -> order.accept(target));
+    }
+
+    /** The same for what is said again and again. A loop that is far behind hears only the latest on each subject. */
+    private void tellNews(int number, String subject, Consumer<NodeLoop> news) {
+        NodeLoop target = number == 0 ? main : others.get(number - 1).actor.state;
+        if (number == 0) news.accept(target);
+        else exchangeWith(number).main.mail.postNews(subject, () -> news.accept(target));
+    }
+
+    private FrameExchange exchangeWith(int number) {
+        return others.get(number - 1).actor.exchange;
+    }
+
+    void tellAllNews(String subject, Consumer<NodeLoop> news) {
+        for (int number = 0; number <= others.size(); number++) tellNews(number, subject, news);
+    }
+
+    void tellMembersNews(String subject, Consumer<Replication> news) {
+        tellAllNews(subject, each -> each.withMembers(news));
     }
 
     void tellAll(Consumer<NodeLoop> order) {
@@ -160,10 +179,15 @@ final class Loops {
     }
 
     private <T> void ask(int number, BiConsumer<NodeLoop, Consumer<T>> question, Consumer<T> answered) {
-        tell(
-                number,
-                each -> question.accept(
-                        each, number == 0 ? answered : answer -> loop.post(() -> answered.accept(answer))));
+        Consumer<T> reply = replyFrom(number, answered);
+        tell(number, each -> question.accept(each, reply));
+    }
+
+    /** What that loop calls with its answer. */
+    private <T> Consumer<T> replyFrom(int number, Consumer<T> answered) {
+        if (number == 0) return answered;
+        LoopMail back = exchangeWith(number).other.mail;
+        return answer -> back.post(() -> answered.accept(answer));
     }
 
     /** Puts a question to every loop, which answers it once, now or later. The answers are in no order. */
@@ -187,7 +211,7 @@ final class Loops {
         for (Peer other : others) {
             OtherLoop actor = other.actor;
             // In one message, since a turn may come between two.
-            other.platform.loop().post(() -> {
+            actor.exchange.main.mail.post(() -> {
                 actor.state.start(process, observer, null);
                 if (isCopy) actor.state.withMembers(Replication::markAsOldCopies);
                 actor.tellMain();
@@ -197,7 +221,7 @@ final class Loops {
 
     /** For a salvage: stops the other loops' members for good. */
     void holdOthers() {
-        for (Peer other : others) other.platform.loop().post(other.actor::hold);
+        for (Peer other : others) other.actor.exchange.main.mail.post(other.actor::hold);
     }
 
     /** Gives a frame to the loop that has its group. */
@@ -234,14 +258,15 @@ final class Loops {
 
     /** The way for the coordinator's commands to reach a shard. As ever, one that is not led here does not answer. */
     GcCommandHandler gcCommandHandler(int id) {
-        return (command, answered) -> ask(
-                layout.loopOf(id),
-                (each, reply) -> {
-                    Shard shard = each.shard(id);
-                    GcCommandHandler handler = shard == null ? null : shard.gcCommandHandler();
-                    if (handler != null) handler.command(command, reply);
-                },
-                answered);
+        return (command, answered) -> {
+            int number = layout.loopOf(id);
+            var reply = replyFrom(number, answered);
+            tellNews(number, "command for shard " + id, each -> {
+                Shard shard = each.shard(id);
+                GcCommandHandler handler = shard == null ? null : shard.gcCommandHandler();
+                if (handler != null) handler.command(command, reply);
+            });
+        };
     }
 
     /** By number. */

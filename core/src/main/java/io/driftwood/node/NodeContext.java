@@ -166,7 +166,7 @@ final class NodeContext {
         mapFrame = null;
         network.setCluster(map().cluster());
         router.update(map());
-        loops.tellAll(each -> each.learn(next));
+        loops.tellAllNews("map", each -> each.learn(next));
         NodeEntry listed = map().nodeAt(settings.address());
         if (listed == null) return;
         check(id == 0 || id == listed.id(), "a node keeps its id while it runs");

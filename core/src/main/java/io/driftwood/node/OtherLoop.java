@@ -20,7 +20,6 @@ final class OtherLoop implements Actor {
     final FrameExchange exchange;
 
     private final Loop loop;
-    private final Loop main;
     private final Consumer<LoopView> told;
     private boolean isHeld;
 
@@ -40,8 +39,7 @@ final class OtherLoop implements Actor {
             Consumer<LoopView> told) {
         this.loop = loop;
         this.told = told;
-        main = ofMain.loop();
-        exchange = new FrameExchange(main, loop, this::handle, this::disconnected);
+        exchange = new FrameExchange(ofMain.loop(), loop, this::handle, this::disconnected);
         Routes routes = new Routes(exchange.other.share(routed));
         Network members = exchange.other.share(direct);
         IntFunction<@Nullable Link> linkTo = node -> {
@@ -69,7 +67,7 @@ final class OtherLoop implements Actor {
 
     void tellMain() {
         LoopView view = state.snapshot();
-        main.post(() -> told.accept(view));
+        exchange.other.mail.postNews("view", () -> told.accept(view));
     }
 
     /** For a salvage: from now on its members hear nothing and have no turns. */

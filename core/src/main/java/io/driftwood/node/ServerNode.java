@@ -155,7 +155,7 @@ public final class ServerNode implements Actor {
         // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
         if (self.loops.views().anyMatch(LoopView::keepsUnknownFiles)
                 && ownHealth().ready())
-            self.loops.tellAll(each -> each.self.storage().releaseQuarantine(Quarantine.UNKNOWN_GROUPS));
+            self.loops.tellAllNews("ready", each -> each.self.storage().releaseQuarantine(Quarantine.UNKNOWN_GROUPS));
     }
 
     @Override
@@ -255,7 +255,10 @@ public final class ServerNode implements Actor {
             case REDIRECT -> {
                 RedirectMessage redirect = RedirectMessage.read(body);
                 if (group == Refs.DIRECTORY) membership.heartbeats.redirect(redirect.term(), redirect.leader());
-                else self.loops.tellAll(each -> each.self.routes().redirect(group, redirect.term(), redirect.leader()));
+                else
+                    self.loops.tellAllNews(
+                            "leader of " + group,
+                            each -> each.self.routes().redirect(group, redirect.term(), redirect.leader()));
             }
             case REPLICATION -> {
                 membership.onRaftFrame(from);

@@ -53,8 +53,8 @@ public final class FrameExchange {
      * @param onDisconnected told there of a link that has lost its connection
      */
     public FrameExchange(Loop mainLoop, Loop otherLoop, FrameHandler handler, Consumer<Link> onDisconnected) {
-        main = new MainEnd(mainLoop);
-        other = new OtherEnd(otherLoop, handler, onDisconnected);
+        main = new MainEnd(new LoopMail(otherLoop));
+        other = new OtherEnd(otherLoop, new LoopMail(mainLoop), handler, onDisconnected);
         fromNodes = new FrameQueue<>(otherLoop, other::takeFromNodes);
         fromClients = new FrameQueue<>(otherLoop, () -> {});
         outgoing = new FrameQueue<>(mainLoop, main::sendAll);
@@ -70,7 +70,7 @@ public final class FrameExchange {
 
     /** Used on the main loop. */
     public final class MainEnd {
-        private final Loop loop;
+        public final LoopMail mail;
 
         private final IdentityHashMap<Link, Sender> accepted = new IdentityHashMap<>();
         private final IdentityHashMap<Link, SharedLink> dialed = new IdentityHashMap<>();
@@ -80,8 +80,8 @@ public final class FrameExchange {
         private final FrameQueue.Taker<SharedLink> send = this::send;
         private final Writer deferred = new Writer();
 
-        private MainEnd(Loop loop) {
-            this.loop = loop;
+        private MainEnd(LoopMail mail) {
+            this.mail = mail;
         }
 
         /** Copies a frame for the other loop, or drops it if that is too far behind. */
@@ -110,19 +110,21 @@ public final class FrameExchange {
         /** Tells the other loop, after the frames that came from nodes before. */
         public void disconnected(Link link) {
             Sender sender = accepted.remove(link);
-            if (sender != null) tellOfLoss(sender.link);
+            // A loss only hastens an election, and peers can come and go without end.
+            if (sender != null) tellOfLoss(sender.link.role, sender.link);
             SharedLink shared = dialed.get(link);
-            if (shared != null) tellOfLoss(shared);
+            if (shared != null) tellOfLoss(shared, shared);
         }
 
-        private void tellOfLoss(SharedLink link) {
+        private void tellOfLoss(Object subject, SharedLink link) {
             link.isConnected = false;
             fromNodes.flush();
-            other.loop.post(() -> other.onDisconnected.accept(link));
+            mail.postNews(subject, () -> other.onDisconnected.accept(link));
         }
 
         /** Posts what has gathered. Call it in every turn. */
         public void flush() {
+            mail.flush();
             fromNodes.flush();
             fromClients.flush();
         }
@@ -157,14 +159,17 @@ public final class FrameExchange {
 
     /** Used on the other loop. */
     public final class OtherEnd {
+        public final LoopMail mail;
+
         private final Loop loop;
 
         private final FrameHandler handler;
         private final Consumer<Link> onDisconnected;
         private final FrameQueue.Taker<Sender> take = this::take;
 
-        private OtherEnd(Loop loop, FrameHandler handler, Consumer<Link> onDisconnected) {
+        private OtherEnd(Loop loop, LoopMail mail, FrameHandler handler, Consumer<Link> onDisconnected) {
             this.loop = loop;
+            this.mail = mail;
             this.handler = handler;
             this.onDisconnected = onDisconnected;
         }
@@ -206,12 +211,13 @@ public final class FrameExchange {
             try {
                 handler.handle(MessageType.read(frame), frame.u16(), from, frame);
             } catch (MalformedException e) {
-                main.loop.post(() -> from.real().reject(e));
+                mail.postNews("malformed frame", () -> from.real().reject(e));
             }
         }
 
         /** Posts what has been sent. Call it in every turn. */
         public void flush() {
+            mail.flush();
             outgoing.flush();
         }
     }

@@ -79,6 +79,37 @@ class FrameExchangeTest {
     }
 
     @Test
+    void programsThatComeAndGoLeaveAStalledLoopABoundedNumberOfMessages() {
+        for (int number = 0; number < 10_000; number++) {
+            Peer passing = new Peer(Link.Role.PROGRAM);
+            pass(MessageType.READ, passing, number, 4);
+            exchange.main.disconnected(passing);
+        }
+        assertTrue(other.messages.size() < 2 * LoopMail.MAX_UNREAD, other.messages.size() + " messages");
+    }
+
+    @Test
+    void malformedFramesLeaveAStalledMainLoopABoundedNumberOfMessages() {
+        for (int number = 0; number < 10_000; number++) pass(MessageType.READ, program, number, 2);
+        exchange.main.flush();
+        other.run();
+        while (exchange.other.takeFromClients()) {}
+        assertEquals(LoopMail.MAX_UNREAD, main.messages.size());
+    }
+
+    @Test
+    void aLoopThatWasStalledHearsTheLatestNewsBeforeAnyLaterOrder() {
+        LoopMail mail = exchange.main.mail;
+        for (int i = 0; i < LoopMail.MAX_UNREAD; i++) mail.post(() -> {});
+        for (String news : List.of("a1", "b1", "a2")) mail.postNews(news.charAt(0), () -> heard.add(news));
+        mail.post(() -> heard.add("order"));
+        mail.postNews('a', () -> heard.add("a3"));
+        runBoth();
+        runBoth();
+        assertEquals(List.of("a2", "b1", "order", "a3"), heard);
+    }
+
+    @Test
     void aLeadersLastFrameIsHeardBeforeTheLossOfItsConnection() {
         pass(MessageType.REPLICATION, node, 1, 4);
         exchange.main.disconnected(node);
