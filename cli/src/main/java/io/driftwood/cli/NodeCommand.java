@@ -197,7 +197,9 @@ final class NodeCommand implements Runnable {
     @Override
     public void run() {
         if (printsMaxHeap) {
-            System.out.println(withConfig(_ -> {}).memoryPlan().heapOptions(loopCore != null));
+            MemoryPlan plan = withConfig(_ -> {}).memoryPlan();
+            if (data != null) plan = plan.toLoad(data, shardsPerNode(), loopCounts());
+            System.out.println(plan.heapOptions(loopCore != null));
             return;
         }
         withConfig(LoggerFactory.getLogger(Server.class)::warn);

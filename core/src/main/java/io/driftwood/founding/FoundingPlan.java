@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,11 @@ public record FoundingPlan(
 
     /** The plan that was saved on this disk, unless the node has carried out its part. */
     public static @Nullable FoundingPlan pending(Storage storage) {
-        byte[] saved = storage.record(RECORD);
+        return pendingIn(storage::record);
+    }
+
+    public static @Nullable FoundingPlan pendingIn(Function<String, byte @Nullable []> records) {
+        byte[] saved = records.apply(RECORD);
         return saved == null || saved.length == 0 ? null : read(Reader.of(saved));
     }
 

@@ -6,6 +6,7 @@ import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,11 @@ public record SavedCluster(String address, String name, long founding, ClusterId
 
     /** Null if the disk is nobody's yet. */
     static @Nullable SavedCluster load(Storage storage) {
-        byte[] saved = storage.record(RECORD);
+        return loadFrom(storage::record);
+    }
+
+    static @Nullable SavedCluster loadFrom(Function<String, byte @Nullable []> records) {
+        byte[] saved = records.apply(RECORD);
         return saved == null ? null : read(Reader.of(saved));
     }
 

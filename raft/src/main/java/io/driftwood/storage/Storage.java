@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.StillLoop;
 import io.driftwood.platform.TimeHistogram;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -9,7 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -423,6 +426,11 @@ public final class Storage {
     /** For a directory that no node has open: the files that give a name this value, in place of those that are there. */
     public static SortedMap<String, byte[]> recordFiles(String name, byte[] value, int blockBytes) {
         return NamedRecords.files(name, value, blockBytes);
+    }
+
+    /** The named records of a directory that no node has open, by name. It blocks, but reads no log. */
+    public static Function<String, byte @Nullable []> recordsOn(Disk disk) {
+        return new NamedRecords(disk, new StillLoop(new SplittableRandom(0)), new DiskHealth())::get;
     }
 
     void advance() {

@@ -218,6 +218,11 @@ public record ClusterMap(
         return Stream.concat(Stream.of(directoryGroup), shards.stream());
     }
 
+    /** How many shards are placed on the node. */
+    public long membersOn(int node) {
+        return shards.stream().filter(shard -> shard.isOn(node)).count();
+    }
+
     public boolean isSlow(int node) {
         NodeEntry entry = node(node);
         return entry != null && entry.isSlow();

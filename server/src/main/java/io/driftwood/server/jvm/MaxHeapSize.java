@@ -2,8 +2,15 @@ package io.driftwood.server.jvm;
 
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.LoopCounts;
+import io.driftwood.node.StoredLoad;
 import io.driftwood.node.loops.FrameExchange;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.ReadOnlyDisk;
+import io.driftwood.server.disk.Seal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -30,8 +37,11 @@ public final class MaxHeapSize {
 
     /** For each further loop: its queues of frames, and its own cache and index. */
     private static final long LOOP_BYTES = FrameExchange.MAX_BYTES + 32 * MIB;
-    /** Roots, tickets, sessions, the remote SATB queue, and the buffers for one entry, reply, chunk and copy. */
+    /** Its share of the room for tables (M2), the remote SATB queue, and the buffers for one entry, reply, chunk and copy. */
     private static final long MEMBER_BYTES = 48 * MIB;
+
+    /** The same for one whose tables are all at their fixed limits. */
+    private static final long FULLEST_MEMBER_BYTES = 112 * MIB;
 
     /** Twelve bitmaps over all the slots that a shard can have. */
     private static final long MAX_BITMAPS_BYTES = 96 * MIB;
@@ -50,9 +60,8 @@ public final class MaxHeapSize {
     }
 
     static long bytes(long memoryLimitBytes, int shardsPerNode, LoopCounts loops, long budgetBytes) {
-        // A node gets more members as shards outgrow their cap.
-        long members = 3L * Math.max(shardsPerNode, loops.forShards())
-                + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
+        long members = plannedMembers(memoryLimitBytes, shardsPerNode, loops);
+        long tableBytes = DirectorySettings.DEFAULT.tableBytesOfNode(memoryLimitBytes);
         // The least that an object can take is its slot, of 8 bytes.
         long bitmapBytes = Math.min(memoryLimitBytes / 64 * 12, members * MAX_BITMAPS_BYTES);
         // An object of just over 8 KiB has a page to itself.
@@ -62,12 +71,40 @@ public final class MaxHeapSize {
         long needed = NODE_BYTES
                 + (loops.all() - 1) * LOOP_BYTES
                 + ofBudget(budgetBytes)
-                + members * MEMBER_BYTES
+                + Math.max(members * MEMBER_BYTES, tableBytes)
                 + bitmapBytes
                 + pageTableBytes
                 + indexBytes;
         // A node that is too small for the whole budget has nothing to spare for a round figure.
         return Math.max(budgetBytes < MemoryBudget.DEFAULT_BYTES ? 0 : MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
+    }
+
+    /** A node gets more members as shards outgrow their cap. */
+    private static long plannedMembers(long memoryLimitBytes, int shardsPerNode, LoopCounts loops) {
+        return 3L * Math.max(shardsPerNode, loops.forShards())
+                + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
+    }
+
+    /**
+     * How much more than its settings call for a node may need, to load what is in its directory. Each member has buffers of its own, and
+     * its tables may have been filled before its limit fell, or before it had one. A start can refuse none of that.
+     */
+    public static long surplusBytes(Path data, long memoryLimitBytes, int shardsPerNode, LoopCounts loops) {
+        StoredLoad stored = storedIn(data);
+        long planned = plannedMembers(memoryLimitBytes, shardsPerNode, loops);
+        long loopBytes = Math.max(0, stored.logs() - loops.all()) * LOOP_BYTES;
+        if (stored.areTablesLimited() && stored.members() <= planned) return loopBytes;
+        return loopBytes + Math.max(0, stored.members() * FULLEST_MEMBER_BYTES - planned * MEMBER_BYTES);
+    }
+
+    private static StoredLoad storedIn(Path data) {
+        try {
+            return Files.isDirectory(data)
+                    ? StoredLoad.of(new ReadOnlyDisk(data, Seal.measure(data)))
+                    : StoredLoad.NONE;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** For whoever starts a node without the launcher. */

@@ -2,6 +2,7 @@ package io.driftwood.server.jvm;
 
 import io.driftwood.node.LoopCounts;
 import io.driftwood.platform.MemoryBudget;
+import java.nio.file.Path;
 import java.util.function.LongPredicate;
 
 /**
@@ -44,6 +45,12 @@ public record MemoryPlan(long processBytes, long objectBytes, long budgetBytes, 
                 bytes -> of(processBytes, objectBytes, bytes, shardsPerNode, loops)
                         .fits());
         return of(processBytes, objectBytes, budgetBytes, shardsPerNode, loops);
+    }
+
+    /** The same, with a Java heap that may grow to hold whatever the data directory has. The objects' share stays as it is. */
+    public MemoryPlan toLoad(Path data, int shardsPerNode, LoopCounts loops) {
+        long surplusBytes = MaxHeapSize.surplusBytes(data, objectBytes, shardsPerNode, loops);
+        return new MemoryPlan(processBytes, objectBytes, budgetBytes, javaHeapBytes + surplusBytes);
     }
 
     private static long smallBudget(long processBytes) {
