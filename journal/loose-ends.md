@@ -26,7 +26,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
 - **The simulator seems to make no object with over 256 references.** That is how a bug that freed live objects passed its seeds, until it was found by reading (`68f4d004`).
-- **Memory outside the budget:** a prepare's effects, up to 16 MiB for a shard, and the queues between a node's loops, 44 MiB for each further loop. Frames that those drop are not told to credit.
+- **Frames that the queues between a node's loops drop** are not told to credit.
 - **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit.
 - **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
 - **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no object. The limit is unchanged, so **any change of schedule can still fail that test.**

@@ -9,13 +9,21 @@ package io.driftwood.directory;
  * @param graceNs how long a node is silent before its members are replaced (R3)
  * @param lease that of a program which asks for none in particular (T3)
  * @param programsPerToken so that the users of one token, such as a program that crashes in a loop, can't keep out the rest
+ * @param tableBytes what a shard's tables may take on a node that has no more members than it was sized for (M2)
  */
 public record DirectorySettings(
-        int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, LeaseRange lease, int programsPerToken) {
+        int shardsPerNode,
+        long shardCapBytes,
+        long heartbeatNs,
+        long graceNs,
+        LeaseRange lease,
+        int programsPerToken,
+        long tableBytes) {
     /** How many members each shard has. */
     public static final int REPLICATION_FACTOR = 3;
 
     private static final long MAX_SHARD_BYTES = 3L << 30;
+    private static final long DEFAULT_TABLE_BYTES = 32 << 20;
 
     public static final DirectorySettings DEFAULT =
             new DirectorySettings(1, MAX_SHARD_BYTES, 250_000_000, 30_000_000_000L, LeaseRange.DEFAULT, 5000);
@@ -28,8 +36,26 @@ public record DirectorySettings(
         require(programsPerToken >= 1, "a token must be allowed a program");
     }
 
+    public DirectorySettings(
+            int shardsPerNode,
+            long shardCapBytes,
+            long heartbeatNs,
+            long graceNs,
+            LeaseRange lease,
+            int programsPerToken) {
+        this(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken, DEFAULT_TABLE_BYTES);
+    }
+
     private static void require(boolean holds, String message) {
         if (!holds) throw new IllegalArgumentException(message);
+    }
+
+    /**
+     * M2: what the tables of all of a node's members may take of its Java heap. Other nodes must be able to work it out from the map, which
+     * does not say how many loops a node has. So one with the memory for many gets a share for each GiB.
+     */
+    public long tableBytesOfNode(long memoryLimitBytes) {
+        return tableBytes * Math.max((long) REPLICATION_FACTOR * shardsPerNode + 1, memoryLimitBytes >> 30);
     }
 
     /** How often timers look for something to do. */
@@ -48,22 +74,29 @@ public record DirectorySettings(
     }
 
     public DirectorySettings withShardsPerNode(int count) {
-        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken);
+        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken, tableBytes);
     }
 
     public DirectorySettings withShardCapBytes(long bytes) {
-        return new DirectorySettings(shardsPerNode, bytes, heartbeatNs, graceNs, lease, programsPerToken);
+        return new DirectorySettings(shardsPerNode, bytes, heartbeatNs, graceNs, lease, programsPerToken, tableBytes);
     }
 
     public DirectorySettings withGraceNs(long ns) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, lease, programsPerToken);
+        return new DirectorySettings(
+                shardsPerNode, shardCapBytes, heartbeatNs, ns, lease, programsPerToken, tableBytes);
     }
 
     public DirectorySettings withLease(LeaseRange range) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, range, programsPerToken);
+        return new DirectorySettings(
+                shardsPerNode, shardCapBytes, heartbeatNs, graceNs, range, programsPerToken, tableBytes);
     }
 
     public DirectorySettings withProgramsPerToken(int count) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, lease, count);
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, lease, count, tableBytes);
+    }
+
+    public DirectorySettings withTableBytes(long bytes) {
+        return new DirectorySettings(
+                shardsPerNode, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken, bytes);
     }
 }

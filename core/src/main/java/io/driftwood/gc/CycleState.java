@@ -23,7 +23,7 @@ public final class CycleState {
     private static final int MAX_TRANSIT_ROOM = Limit.OUTBOX_BYTES.max() / Long.BYTES;
 
     private final Heap heap;
-    private final int maxRemoteSatb;
+    private int maxRemoteSatb;
 
     private long cycle;
     private Phase phase = Phase.SWEPT;
@@ -71,6 +71,10 @@ public final class CycleState {
     public CycleState(Heap heap, int maxRemoteSatb) {
         this.heap = heap;
         this.maxRemoteSatb = maxRemoteSatb;
+    }
+
+    public void boundRemoteSatb(int most) {
+        maxRemoteSatb = most;
     }
 
     public long cycle() {

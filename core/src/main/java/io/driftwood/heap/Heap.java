@@ -34,6 +34,7 @@ public final class Heap {
     private long allocated;
     private long layoutVersion;
     private long extraBytes;
+    private long gapBytes;
     private @Nullable HeapSnapshot snapshot;
     private @Nullable IntConsumer changeListener;
 
@@ -453,7 +454,7 @@ public final class Heap {
 
     /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        return tally.bytes() + extraBytes;
+        return tally.bytes() + extraBytes + gapBytes;
     }
 
     /** What a checkpoint has besides {@link #bytes}. A word is never given back, since it has a generation (H1, H6). */
@@ -464,6 +465,11 @@ public final class Heap {
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
     public void setExtraBytes(long bytes) {
         extraBytes = bytes;
+    }
+
+    /** M2: a free slot beside a live one takes room that no compaction gives back. So much of that does not count. */
+    public void countGapsBeyond(long allowedBytes) {
+        gapBytes = Math.max(0, HeapTally.SLOT_BYTES * slots.gaps() - allowedBytes);
     }
 
     public boolean hasRoomToCreate(long limitBytes) {

@@ -51,6 +51,7 @@ final class SlotAllocator {
     private int end;
     private int liveCount;
     private int retiredWords;
+    private int occupiedWords;
 
     /** @param beforeOpening is told of a word whose tag is about to change */
     SlotAllocator(Words words, IntConsumer beforeOpening) {
@@ -66,6 +67,11 @@ final class SlotAllocator {
 
     int liveCount() {
         return liveCount;
+    }
+
+    /** How many slots are free in words that have objects. */
+    long gaps() {
+        return 64L * occupiedWords - liveCount;
     }
 
     /** At least so many more slots can be taken. */
@@ -148,6 +154,7 @@ final class SlotAllocator {
 
     void occupy(int word, long bits) {
         check((live.word(word) & bits) == 0, "H1: only a free slot is given out");
+        if (bits != 0 && live.word(word) == 0) occupiedWords++;
         live.setAll(word, bits);
         liveCount += Long.bitCount(bits);
         file(word);
@@ -155,6 +162,7 @@ final class SlotAllocator {
 
     void vacate(int word, long bits) {
         live.clearAll(word, bits);
+        if (bits != 0 && live.word(word) == 0) occupiedWords--;
         liveCount -= Long.bitCount(bits);
         file(word);
     }

@@ -26,6 +26,7 @@ import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,12 +49,25 @@ final class HostedGroups {
     private int firstSliced;
 
     /** @param directory null on any loop but the main one */
-    HostedGroups(LoopContext self, Identity process, ShardObserver observer, @Nullable DirectoryHost directory) {
+    HostedGroups(
+            LoopContext self,
+            Identity process,
+            ShardObserver observer,
+            @Nullable DirectoryHost directory,
+            LongSupplier recallKey) {
         this.self = self;
         node = process.node();
         NodeSettings settings = self.settings();
         ShardContext context = new ShardContext(
-                self.loop(), self.routes(), settings.collector(), observer, self.budget(), turn, self.versions());
+                self.loop(),
+                self.routes(),
+                settings.collector(),
+                observer,
+                self.budget(),
+                turn,
+                self.versions(),
+                settings.directory()::tableBytesOfNode,
+                recallKey);
         replication = new Replication(
                 process,
                 self.loop(),

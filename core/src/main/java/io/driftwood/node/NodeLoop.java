@@ -70,9 +70,13 @@ final class NodeLoop implements LoopView {
         long cluster = self.map().cluster();
         isChangingOwner = LogOwner.isOtherThan(cluster, self.storage());
         if (isChangingOwner) LogOwner.setCopiesAside(self.storage());
-        groups = new HostedGroups(self, process, observer, directory);
+        groups = new HostedGroups(self, process, observer, directory, this::recallKey);
         if (self.number() != 0 && LogOwner.of(self.storage()) != cluster)
             LogOwner.save(cluster, self.storage(), () -> isChangingOwner = false);
+    }
+
+    private long recallKey() {
+        return knownKeys == null ? 0 : knownKeys.forRecalls(self.map().cluster());
     }
 
     /** Turns its log into one of the new cluster's. See {@link FoundingSwitch}. */

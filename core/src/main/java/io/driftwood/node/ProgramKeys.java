@@ -1,38 +1,29 @@
 package io.driftwood.node;
 
 import io.driftwood.gc.ExpiredPrograms;
-import io.driftwood.wire.Bytes;
+import io.driftwood.shard.access.Sealer;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /** A program's key is an HMAC of its id under the cluster's secret, so any node can check it without asking anybody. */
 final class ProgramKeys {
-    private static final String ALGORITHM = "HmacSHA256";
     private static final int CACHED = 1024;
 
-    private final Mac mac;
+    private final Sealer sealer;
     private final int[] programs = new int[CACHED];
     private final long[] keys = new long[CACHED];
 
     ProgramKeys(byte[] secret) {
-        try {
-            mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(secret, ALGORITHM));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every Java platform has " + ALGORITHM, e);
-        }
+        sealer = new Sealer(secret);
     }
 
     long of(int program) {
         int slot = program & CACHED - 1;
         if (programs[slot] != program) {
             programs[slot] = program;
-            keys[slot] = Bytes.i64(mac.doFinal(new Writer().i32(program).toArray()), 0);
+            keys[slot] = sealer.sealOf(new Writer().i32(program));
         }
         return keys[slot];
     }
@@ -41,7 +32,7 @@ final class ProgramKeys {
     byte[] seal(ExpiredPrograms fence) {
         Writer out = new Writer();
         fence.write(out);
-        return out.i64(Bytes.i64(mac.doFinal(out.toArray()), 0)).toArray();
+        return out.i64(sealer.sealOf(out)).toArray();
     }
 
     ExpiredPrograms unseal(byte[] sealed) {
@@ -49,6 +40,11 @@ final class ProgramKeys {
         if (!MessageDigest.isEqual(seal(fence), sealed))
             throw new MalformedException("that is not a fence of this cluster");
         return fence;
+    }
+
+    /** D2: no program is given this, since it is the seal of neither an id nor a fence. */
+    long forRecalls(long cluster) {
+        return sealer.sealOf(new Writer().string("recalls").i64(cluster));
     }
 
     boolean isValid(int program, long key) {

@@ -12,6 +12,7 @@ import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.shard.commit.Commits;
 import io.driftwood.shard.commit.Guards;
 import io.driftwood.shard.commit.LikelyLosers;
@@ -58,6 +59,9 @@ final class Interpreter {
     private static final int WORK_BYTES_PER_CLAIM = 64;
 
     private static final int WORK_BYTES_PER_CLAIMED_OBJECT = 512;
+
+    /** The same for a lock, a root or a ticket that comes or goes. */
+    private static final int WORK_BYTES_PER_ROW = 128;
 
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
 
@@ -189,6 +193,7 @@ final class Interpreter {
         if (failure.outcome == Outcome.HEAP_FULL) refusedAllocations++;
         // I2: a deposed leader has not seen what was created, moved or delivered since. BUSY says nothing of the heap.
         boolean mayBeStale = kind == FrameKind.IMMUTABLE_READ && failure.outcome != Outcome.BUSY;
+        if (kind == FrameKind.WRITE && state.hasSettings()) return results.fail(failure.withTextOfFixedLength());
         return results.fail(mayBeStale ? new RequestFailure(Outcome.UNCONFIRMED) : failure);
     }
 
@@ -197,7 +202,8 @@ final class Interpreter {
         hasConflict = false;
         ignoresClaims = false;
         operands.reset();
-        return mutator.finish();
+        int rowBytes = state.hasSettings() ? WORK_BYTES_PER_ROW * mutator.changedRows() : 0;
+        return rowBytes + mutator.finish();
     }
 
     private void runRequest() {
@@ -422,7 +428,15 @@ final class Interpreter {
         if (matches) mutator.setBlob(slot, blob, in.array(), at, length);
     }
 
+    /** M4: a batch is applied in one turn, and could change the same row for as long as it had bytes. */
+    private void countChangedRow() {
+        if (state.hasSettings() && mutator.changedRows() == Limit.TABLE_CHANGES.max())
+            throw new RequestFailure(Limit.TABLE_CHANGES.reached());
+        mutator.countChangedRows(1);
+    }
+
     private void writeRoot(Op op, String name) {
+        countChangedRow();
         NamedRoots roots = state.roots;
         roots.checkKeptHere();
         long old = roots.get(name);
@@ -437,19 +451,21 @@ final class Interpreter {
     }
 
     private void issueTicket(long ref) {
+        countChangedRow();
         long number = in.i64();
         long lifeMs = in.i64();
         mutator.existing(ref);
         if (lifeMs <= 0) throw new RequestFailure("a ticket's life must be positive");
         if (lifeMs > Limit.TICKET_LIFE_MS.max()) throw new RequestFailure(Limit.TICKET_LIFE_MS.exceededBy(lifeMs));
         if (state.pins.ticket(number) != null) throw new RequestFailure("that ticket exists already");
-        state.pins.checkRoomForTicket(token);
+        state.pins.checkRoomForTicket(token, state.space);
         var ticket = new Pins.Ticket(number, ref, state.clockMs + lifeMs, token);
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
     }
 
     private void redeemTicket(long number) {
+        countChangedRow();
         Pins.Ticket ticket = state.pins.ticket(number);
         if (ticket == null) throw new RequestFailure(Outcome.NO_TICKET);
         state.unpin(ticket);
@@ -470,12 +486,14 @@ final class Interpreter {
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
+        state.space.checkRoom(Table.MOVES, Move.ROW_BYTES);
         long move = state.outgoing.start(slot, home, destination);
         mutator.onRollback(state.outgoing::cancelLatest);
         return move;
     }
 
     private void claim(TransactionId id, long timestamp, int lifeMs) {
+        countChangedRow();
         ClaimTable claims = state.claims;
         SortedMap<Long, ClaimedUse> objects = ClaimTable.readObjects(in);
         ClaimTable.Claim old = claims.remove(id);
@@ -487,7 +505,7 @@ final class Interpreter {
                 * (objects.size() + (old == null ? 0 : old.objects().size())));
         long endMs = state.clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
         var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
-        claims.checkRoomFor(claim);
+        claims.checkRoomFor(claim, state.space);
         claims.add(claim);
         mutator.charge(WORK_BYTES_PER_CLAIM * claims.rivals(claim));
         results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));

@@ -8,6 +8,9 @@ import io.driftwood.wire.Writer;
 
 /** T4: one migration, as its source keeps it. */
 final class Move {
+    /** M2: what one takes of the Java heap. */
+    static final int ROW_BYTES = 256;
+
     /** What the source is asking for, and asks again until its log has the answer. */
     enum Stage implements Coded {
         /** The destination is to save a copy, pinned and exported. */

@@ -37,6 +37,8 @@ enum RecordKind implements Coded {
     PRUNE(21),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
     PROTOCOL(30),
+    /** The {@link ShardSettings} for the records that follow. */
+    SETTINGS(31),
     /** An operator's {@link io.driftwood.wire.RootCommand}. */
     ROOT_COMMAND(22);
 

@@ -12,6 +12,7 @@ import io.driftwood.platform.TimeHistogram;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.shard.access.Pins;
+import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Demand;
@@ -59,6 +60,9 @@ final class RequestHandler {
      * fenced here yet.
      */
     static final int MAX_SESSIONS = 4 * Limit.PROGRAMS.max();
+
+    /** So many have room however low the limit on tables is. */
+    private static final int MIN_SESSIONS = 1024;
 
     /** For so long after a majority has let it begin, a leader answers a search for it without asking them again. */
     private static final long NEW_LEADER_NS = 100_000_000;
@@ -382,8 +386,14 @@ final class RequestHandler {
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
+        if (session == null && !hasRoomForSession()) return;
         if (!collector.admitsWrite(body.remaining())) return;
         if (!isHeldBack(client) && propose(id, client, body)) client.lastProposed = number;
+    }
+
+    /** M2. A refusal would itself need a session, so the frame is dropped, and sent again. */
+    private boolean hasRoomForSession() {
+        return state.sessions.count() < MIN_SESSIONS || state.space.hasRoom(Table.SESSIONS, ClientSession.ROW_BYTES);
     }
 
     /**

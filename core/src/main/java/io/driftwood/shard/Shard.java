@@ -212,6 +212,7 @@ public final class Shard implements StateMachine {
             case COLLECTOR -> state.collector.apply(record);
 
             case PROTOCOL -> state.switchTo(record.u16());
+            case SETTINGS -> state.adopt(ShardSettings.read(record));
             case PEERS -> state.peers.read(record);
             case ENTER_STEP -> state.founding.enter(record, state);
             case ROOT_COMMAND -> state.roots.protection.apply(RootCommand.read(record));
@@ -427,6 +428,11 @@ public final class Shard implements StateMachine {
 
     public int leasedMessages() {
         return state.channels.leases.count();
+    }
+
+    /** M2: what its tables count for on the Java heap. */
+    public long tableBytes() {
+        return state.space.usedBytes();
     }
 
     public int undeliveredBytes() {

@@ -11,6 +11,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.shard.access.LeaseTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RootProtection;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -50,6 +51,7 @@ final class ShardLeader {
     private static final int MOVE_WINDOW_BYTES = 1 << 20;
 
     private final ShardState state;
+    private final ShardContext context;
     private final Loop loop;
     private final Routes routes;
     private final long resendNs;
@@ -74,6 +76,11 @@ final class ShardLeader {
     /** The version that will be in force for the next record to be added. */
     private int loggedProtocol;
 
+    /** The same for the settings, and the map by which this leader last chose them. */
+    private ShardSettings loggedSettings;
+
+    private ClusterMap mapOfSettings = ClusterMap.EMPTY;
+
     final ProposalBatcher log;
     final LeaderCollector collector;
     final RequestHandler handler;
@@ -81,6 +88,7 @@ final class ShardLeader {
 
     ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context, ShardTimes times) {
         this.state = state;
+        this.context = context;
         this.loop = context.loop();
         this.routes = context.routes();
         this.resendNs = context.settings().resendNs();
@@ -90,6 +98,7 @@ final class ShardLeader {
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
         this.loggedProtocol = state.protocol;
+        this.loggedSettings = state.settings;
         this.log = new ProposalBatcher(group, context, this::clockMs, times);
 
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
@@ -206,6 +215,7 @@ final class ShardLeader {
             return;
         }
         if (loggedProtocol < routes.map().protocol()) logProtocol(routes.map().protocol());
+        if (loggedProtocol >= ShardSettings.SINCE_PROTOCOL && mapOfSettings != routes.map()) logSettings(routes.map());
         handler.endTurn();
         arrivals.endTurn();
         deliveries.endTurn();
@@ -221,6 +231,18 @@ final class ShardLeader {
     private void logProtocol(int version) {
         if (log.add(RecordKind.PROTOCOL, Reader.of(new Writer().u16(version).toArray()), Priority.SYSTEM))
             loggedProtocol = version;
+    }
+
+    /** M2. If there is no room, the next turn tries again. */
+    private void logSettings(ClusterMap map) {
+        ShardSettings settings = ShardSettings.choose(state.heap.shard(), map, context);
+        if (!settings.equals(loggedSettings)) {
+            Writer record = new Writer();
+            settings.write(record);
+            if (!log.add(RecordKind.SETTINGS, Reader.of(record.toArray()), Priority.SYSTEM)) return;
+        }
+        loggedSettings = settings;
+        mapOfSettings = map;
     }
 
     boolean slice() {

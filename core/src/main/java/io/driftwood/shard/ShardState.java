@@ -16,6 +16,8 @@ import io.driftwood.shard.access.NamedRoots;
 import io.driftwood.shard.access.Peers;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSpace;
+import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.shard.commit.Outbox;
 import io.driftwood.shard.commit.TransactionHome;
 import io.driftwood.shard.commit.TransactionParticipant;
@@ -27,6 +29,11 @@ import java.util.function.LongConsumer;
 /** All that a shard replicates. Only applying an entry changes it. */
 final class ShardState implements RootProvider {
     private static final int TICKETS_ENDED_PER_ENTRY = 256;
+
+    /** A node leaves room for the gaps that ordinary garbage makes, so up to this part of the limit does not count. */
+    private static final int FREE_GAPS_PART = 16;
+
+    private static final int MIN_FREE_GAP_BYTES = 1 << 20;
 
     final Heap heap;
     final ShardCollector collector;
@@ -45,6 +52,7 @@ final class ShardState implements RootProvider {
     final Peers peers;
     final NamedRoots roots;
     final ShardParts parts;
+    final TableSpace space = new TableSpace(this::bytesOf);
     final FoundingState founding = new FoundingState();
 
     private final ShardObserver observer;
@@ -61,6 +69,9 @@ final class ShardState implements RootProvider {
     /** U3. The version of the protocol by which records are applied. */
     int protocol = VersionRange.FIRST;
 
+    /** They mean nothing before {@link ShardSettings#SINCE_PROTOCOL}. */
+    ShardSettings settings = ShardSettings.AT_SWITCH;
+
     ShardState(int id, ShardContext context) {
         observer = context.observer();
         spoken = context.versions();
@@ -70,12 +81,13 @@ final class ShardState implements RootProvider {
         mutator = new Mutator(heap, collector, locks, claims);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
-        channels = new ChannelQueues(heap, mutator, locks);
+        channels = new ChannelQueues(heap, mutator, locks, space);
         outgoing = new OutgoingMigrations(heap, collector, mutator);
         incoming = new IncomingMigrations(heap, collector, mutator);
         peers = new Peers(id);
         roots = new NamedRoots(id, pins, peers, locks, claims, collector.barrier());
-        parts = new ShardParts(heap, collector, mutator, locks, claims, roots, channels, peers);
+        parts = new ShardParts(
+                heap, collector, mutator, locks, claims, roots, channels, peers, space, this::hasSettings);
         outbox = new Outbox(collector);
         home = new TransactionHome(collector, outbox);
         participant = new TransactionParticipant(parts);
@@ -88,6 +100,8 @@ final class ShardState implements RootProvider {
         clockMs = Math.max(clockMs, entry.i64());
         long limitBytes = entry.i64();
         mutator.setLimit(limitBytes);
+        // Only between entries: a commit checks its room once, and must not then lose it by opening a word.
+        if (hasSettings()) heap.countGapsBeyond(Math.max(MIN_FREE_GAP_BYTES, limitBytes / FREE_GAPS_PART));
         sessions.quota.beginEntry(limitBytes, clockMs);
         claims.expire(clockMs);
         roots.delegated.beginEntry(clockMs);
@@ -105,6 +119,32 @@ final class ShardState implements RootProvider {
         spoken.checkCanRead(version);
         check(version >= protocol, "U3: a shard never goes back to an earlier version");
         protocol = version;
+        if (hasSettings()) adopt(settings);
+    }
+
+    /** U3: whether the version in force has {@link ShardSettings}, and the shares and charges that came with them. */
+    boolean hasSettings() {
+        return protocol >= ShardSettings.SINCE_PROTOCOL;
+    }
+
+    void adopt(ShardSettings next) {
+        check(hasSettings(), "U3: settings are logged only after the switch to their version");
+        settings = next;
+        roots.delegated.sealWith(next.recallKey());
+        space.setLimit(next.tableBytes());
+        collector.boundRemoteSatb(next.maxRemoteSatb());
+    }
+
+    private long bytesOf(Table table) {
+        return switch (table) {
+            case LEASES -> channels.leases.tableBytes();
+            case TICKETS -> pins.ticketTableBytes();
+            case PREPARED -> locks.tableBytes();
+            case CLAIMS -> claims.tableBytes();
+            case SESSIONS -> (long) ClientSession.ROW_BYTES * sessions.count();
+            case MOVES -> (long) Move.ROW_BYTES * outgoing.all().size();
+            case OUTBOX -> outbox.tableBytes();
+        };
     }
 
     void unpin(Pins.Ticket ticket) {
@@ -158,6 +198,7 @@ final class ShardState implements RootProvider {
         outbox.write(out.next());
         home.write(out.next());
         channels.leases.write(out.next());
+        if (hasSettings()) settings.write(out.next());
         return out;
     }
 
@@ -180,5 +221,6 @@ final class ShardState implements RootProvider {
         outbox.read(in);
         home.read(in);
         channels.leases.read(in);
+        if (hasSettings()) adopt(ShardSettings.read(in));
     }
 }

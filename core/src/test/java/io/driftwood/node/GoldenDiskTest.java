@@ -113,8 +113,9 @@ class GoldenDiskTest {
                 for (var file : cluster.files(node).entrySet())
                     Files.write(directory.resolve(file.getKey()), file.getValue());
             }
-            writeQuestions(HALVES.get(0), checkpointed, "join", "state", "operations");
-            writeQuestions(HALVES.get(1), logged, "join", "state", "operations", "redeem");
+            String version = "version-" + cluster.node("n1").map().protocol();
+            writeQuestions(HALVES.get(0), checkpointed, version, "join", "state", "operations");
+            writeQuestions(HALVES.get(1), logged, version, "join", "state", "operations", "redeem");
         }
     }
 

@@ -12,6 +12,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.VersionRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes take and send just the bytes that golden/ spells out. */
 class GoldenFramesTest {
@@ -37,10 +40,12 @@ class GoldenFramesTest {
             assertTrue(script.contains(" " + kind + "=" + kind.code() + " "), "operations.txt lacks " + kind);
     }
 
-    @Test
-    void everyFrameHasItsPinnedLayout() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void everyFrameHasItsPinnedLayout(int protocol) throws IOException {
         List<byte[]> betweenNodes = new ArrayList<>();
         try (TestCluster cluster = new TestCluster(1)) {
+            cluster.versions = new VersionRange(protocol, protocol);
             cluster.tap = betweenNodes::add;
             SEEDS.forEach(cluster::start);
             cluster.awaitSettled(3);

@@ -24,6 +24,7 @@ final class GoldenScripts {
         int root = map.rootShard();
         program.play("let cluster %d\nlet root %d\nlet other %d\nlet third %d"
                 .formatted(map.cluster(), root, root % 3 + 1, (root + 1) % 3 + 1));
+        program.play(script("version-" + map.protocol()));
         program.play(script("join"));
         return program;
     }

@@ -6,6 +6,7 @@ import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -19,6 +20,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayDeque;
@@ -43,6 +45,9 @@ final class Rig implements AutoCloseable {
     /** How much later each look at the clock is than the last. */
     long clockStepNs;
 
+    /** What its one node has for the tables of all its members. */
+    long nodeTableBytes = Long.MAX_VALUE;
+
     long term = 1;
     boolean collects = true;
     boolean isLogStuck;
@@ -64,7 +69,16 @@ final class Rig implements AutoCloseable {
     }
 
     Rig(long limitBytes, CollectorSettings settings, MemoryBudget budget) {
-        context = new ShardContext(new Clock(), routes, settings, new OnlyOfLeader(), budget);
+        context = new ShardContext(
+                new Clock(),
+                routes,
+                settings,
+                new OnlyOfLeader(),
+                budget,
+                new TurnBudget(),
+                new VersionRange(VersionRange.FIRST, ShardSettings.SINCE_PROTOCOL),
+                _ -> nodeTableBytes,
+                () -> 7);
         leader = newMember();
         follower = newMember();
         int[] nodes = {1};
@@ -91,6 +105,13 @@ final class Rig implements AutoCloseable {
         failOver();
     }
 
+    /** Finishes an upgrade to that version. */
+    void switchTo(int protocol) {
+        routes.update(
+                routes.map().withProtocol(protocol).withVersion(routes.map().version() + 1));
+        settle();
+    }
+
     void setLimit(long bytes) {
         ClusterMap map = routes.map();
         List<ClusterMap.ShardEntry> shards = map.shards().stream()
@@ -100,7 +121,11 @@ final class Rig implements AutoCloseable {
     }
 
     Shard newMember() {
-        return new Shard(new Log(), context);
+        return newMember(context);
+    }
+
+    Shard newMember(ShardContext ofItsNode) {
+        return new Shard(new Log(), ofItsNode);
     }
 
     void settle() {

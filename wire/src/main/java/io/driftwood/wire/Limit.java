@@ -5,6 +5,9 @@ import java.util.Locale;
 /**
  * Each fixed limit that a program or an operator can run into. Errors are worded here, so that every one names its
  * limit and the value, in the words of docs/reference/limits.md. A test holds that table to this list.
+ *
+ * <p>U3. Under protocol 9 the length of an error is part of a shard's state. So while a release speaks that version, the words of those
+ * that a shard gives must stay as they are.
  */
 public enum Limit {
     OBJECT_BYTES(ObjectLayout.MAX_BYTES, "bytes in an object"),
@@ -20,6 +23,7 @@ public enum Limit {
     RESULT_BYTES(5 << 19, "bytes in a request's results"),
     /** It bounds both the memory and the time that a request can take. */
     REWRITTEN_BYTES(4 << 20, "bytes of objects rewritten by a request"),
+    TABLE_CHANGES(1 << 16, "changes of roots, tickets and claims in a batch"),
     NEW_OBJECTS(1 << 16, "objects created by a request"),
     RESERVED_OBJECTS(4096, "blanks leased by a request"),
     UNCLAIMED_REPLY_BYTES(16 << 20, "bytes of a program's unclaimed replies on a shard"),
@@ -37,7 +41,7 @@ public enum Limit {
     KEEP_SECONDS(30 * 86_400, "seconds for which a former target is kept"),
     ROOT_CHANGES(1024, "roots whose latest change is remembered"),
     LISTED_ROOTS(1024, "roots listed by a call"),
-    /** For each token. The words are in recorded replies, so an old log must give the same. */
+    /** For each token. */
     TICKETS(1 << 14, "unredeemed tickets on a shard"),
     TICKETS_OF_ALL(1 << 16, "unredeemed tickets of all tokens on a shard"),
     TICKET_LIFE_MS(86_400_000, "milliseconds in a ticket's life"),

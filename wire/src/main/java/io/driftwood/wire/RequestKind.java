@@ -39,11 +39,14 @@ public enum RequestKind implements Coded {
      */
     DELEGATE_ROOT(72),
     /**
-     * {@code name:string holdMs:u16 -> recall:i64 shards:i64[] recalls:i64 root:i64[]}. Numbers a recall of the root, or gives 0 if it
-     * is not delegated. The last two results are what to tell each of the shards. For so long, the root is not delegated again.
+     * {@code name:string holdMs:u16 -> recall:i64 shards:i64[] news}. Numbers a recall of the root, or gives 0 if it
+     * is not delegated. The news is what to tell each of the shards. For so long, the root is not delegated again.
      */
     BEGIN_RECALL(73),
-    /** {@code recalls:i64 root:i64[] -> isNoted:bool}. Tells a shard how many recalls there have been, and the keys of the latest ones' roots. */
+    /**
+     * {@code recalls:i64 root:i64[] seal:i64 -> isNoted:bool}. Tells a shard how many recalls there have been, and the keys of the latest
+     * ones' roots. Version 9 has no seal.
+     */
     NOTE_RECALLS(74),
     /** {@code name:string recall:i64 ->}. Every shard has noted that recall. Unless the root has been delegated since, it may now change. */
     END_RECALL(75);

@@ -114,6 +114,11 @@ public final class ShardCollector {
         return state.remoteSatbFullness();
     }
 
+    /** M2: the bound decides whether a cycle is given up, so only the log may change it. */
+    public void boundRemoteSatb(int most) {
+        state.boundRemoteSatb(most);
+    }
+
     public int fencedCount() {
         return state.expired().count();
     }

@@ -58,11 +58,13 @@ public final class ChannelQueues {
     private final Heap heap;
     private final Mutator mutator;
     private final LockTable locks;
+    private final TableSpace space;
 
-    public ChannelQueues(Heap heap, Mutator mutator, LockTable locks) {
+    public ChannelQueues(Heap heap, Mutator mutator, LockTable locks, TableSpace space) {
         this.heap = heap;
         this.mutator = mutator;
         this.locks = locks;
+        this.space = space;
     }
 
     public void open(long blank, int capacity) {
@@ -138,14 +140,14 @@ public final class ChannelQueues {
         int countAt = out.reserve(Integer.BYTES);
         int count = 0;
         for (; count < most && heap.getLong(channel, LENGTH) > 0; count++) {
-            Limit limit = leases.limitReachedBy(holder);
-            if (limit != null && count == 0) throw RequestFailure.busy(limit);
+            RequestFailure refusal = refusalOfLeaseTo(holder);
+            if (refusal != null && count == 0) throw refusal;
             long previous = lastLeasedAtHead(channel);
             int cell = mutator.existing(after(channel, previous));
             int body = mutator.existing(heap.getRef(cell, MESSAGE));
             int bytes = LEASE_RESULT_BYTES + heap.imageBytes(body);
             boolean fits = out.length() - countAt + bytes <= MAX_BATCH_BYTES && results.hasRoomFor(bytes);
-            if (count > 0 && (limit != null || !fits)) break;
+            if (count > 0 && (refusal != null || !fits)) break;
 
             mutator.charge(WORK_BYTES_PER_LEASE);
             mutator.setLong(cell, STAMP, heap.getLong(cell, STAMP) + ONE_ATTEMPT);
@@ -155,6 +157,13 @@ public final class ChannelQueues {
             show(cell, body, results);
         }
         Bytes.putI32(out.array(), countAt, count);
+    }
+
+    /** Null if the program may have one more. */
+    private @Nullable RequestFailure refusalOfLeaseTo(int program) {
+        Limit limit = leases.limitReachedBy(program);
+        if (limit != null) return RequestFailure.busy(limit);
+        return leases.hasRoomIn(space, program) ? null : TableSpace.Table.LEASES.full();
     }
 
     /** The cell before the first that has no lease, or null. */

@@ -33,6 +33,9 @@ public final class ClaimTable {
     /** M4: how far {@link #front} looks into a queue. */
     private static final int MAX_FRONT = 8;
 
+    /** M2: what a claim takes of the Java heap for each of its objects, if it has only one, and is alone in that queue. */
+    private static final int ROW_BYTES = 1152;
+
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
     public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, ClaimedUse> objects) {}
@@ -158,8 +161,15 @@ public final class ClaimTable {
         return rivals;
     }
 
-    public void checkRoomFor(Claim claim) {
+    public void checkRoomFor(Claim claim, TableSpace space) {
         if (count + claim.objects().size() > Limit.CLAIMS.max()) throw RequestFailure.busy(Limit.CLAIMS);
+        space.checkRoom(
+                TableSpace.Table.CLAIMS, (long) ROW_BYTES * claim.objects().size());
+    }
+
+    /** What it counts for in the {@link TableSpace}. */
+    public long tableBytes() {
+        return (long) ROW_BYTES * count;
     }
 
     public void add(Claim claim) {

@@ -1,11 +1,14 @@
 package io.driftwood.shard.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's part in delegating named roots to programs. {@code io.driftwood.client.internal.rpc.RootDelegations} has the whole
@@ -35,6 +38,17 @@ public final class DelegatedRoots {
     private final LinkedHashMap<Long, Long> heldUntilMs = new LinkedHashMap<>();
 
     private long clockMs;
+
+    /** Null until the log has a key. */
+    private @Nullable Sealer sealer;
+
+    public void sealWith(long key) {
+        sealer = key == 0 ? null : new Sealer(new Writer().i64(key).toArray());
+    }
+
+    public boolean areCountsSealed() {
+        return sealer != null;
+    }
 
     public void beginEntry(long clockMs) {
         this.clockMs = clockMs;
@@ -91,6 +105,19 @@ public final class DelegatedRoots {
         return isNear;
     }
 
+    /** D2: the roots' shard has vouched for this count, so it is taken however far ahead it is. */
+    public void noteSealed(long count, long[] theirLatest, long seal) {
+        if (count <= recalls) return;
+        if (seal != sealOf(count, theirLatest))
+            throw new RequestFailure("those are not the recalls of the roots' shard");
+        recalls = count;
+        latest = theirLatest;
+    }
+
+    private long sealOf(long count, long[] ofLatest) {
+        return requireNonNull(sealer).sealOf(new Writer().i64(count).longs(ofLatest));
+    }
+
     public void endRecall(String name, long recall) {
         if (recall != NO_RECALL) roots.remove(name, recall);
     }
@@ -98,10 +125,11 @@ public final class DelegatedRoots {
     /** The operands of a NOTE_RECALLS. */
     public void writeRecalls(Writer out) {
         out.i64(recalls).longs(latest);
+        if (areCountsSealed()) out.i64(sealOf(recalls, latest));
     }
 
     public void write(Writer out) {
-        writeRecalls(out);
+        out.i64(recalls).longs(latest);
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));
         out.list(heldUntilMs.entrySet(), (hold, to) -> to.i64(hold.getKey()).i64(hold.getValue()));
     }

@@ -26,6 +26,10 @@ public final class LeaseTable {
     private static final int LEASE_BYTES = 4 * Long.BYTES + Integer.BYTES;
     private static final int CURSOR_BYTES = 2 * Long.BYTES;
 
+    // M2: what each takes of the Java heap.
+    private static final int LEASE_ROW_BYTES = 184;
+    private static final int CURSOR_ROW_BYTES = 104;
+
     private final TreeMap<Long, CellLease> byCell = new TreeMap<>();
     private final TreeSet<CellLease> byEnd =
             new TreeSet<>(Comparator.comparingLong(CellLease::endMs).thenComparingLong(CellLease::cell));
@@ -61,6 +65,16 @@ public final class LeaseTable {
     Limit limitReachedBy(int program) {
         if (countByHolder.getOrDefault(program, 0) >= Limit.LEASED_MESSAGES.max()) return Limit.LEASED_MESSAGES;
         return byCell.size() >= Limit.LEASED_MESSAGES_OF_ALL.max() ? Limit.LEASED_MESSAGES_OF_ALL : null;
+    }
+
+    boolean hasRoomIn(TableSpace space, int program) {
+        long heldBytes = (long) LEASE_ROW_BYTES * countByHolder.getOrDefault(program, 0);
+        return space.hasRoom(TableSpace.Table.LEASES, LEASE_ROW_BYTES + CURSOR_ROW_BYTES, heldBytes);
+    }
+
+    /** What it counts for in the {@link TableSpace}. */
+    public long tableBytes() {
+        return (long) LEASE_ROW_BYTES * byCell.size() + (long) CURSOR_ROW_BYTES * cursors.size();
     }
 
     public void add(CellLease lease) {

@@ -3,6 +3,7 @@ package io.driftwood.shard.access;
 import static io.driftwood.wire.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
@@ -34,6 +35,10 @@ public final class LockTable {
 
     private static final int HASH_BITS = 12;
 
+    // M2: what each takes of the Java heap. The dearest lock is an add that has its object to itself.
+    private static final int TRANSACTION_ROW_BYTES = 448;
+    private static final int LOCK_ROW_BYTES = 832;
+
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
 
     /** By {@link #key}. */
@@ -51,6 +56,16 @@ public final class LockTable {
     private int effectBytes;
     private int largeBytes;
     private long reservedBytes;
+
+    private final Map<Integer, Load> byHome = new TreeMap<>();
+
+    /** What the transactions of one home hold. */
+    private static final class Load {
+        int transactions;
+        int locks;
+        int largeBytes;
+        long tableBytes;
+    }
 
     /** The ranks of the transactions that share each lock of one kind. */
     static final class Holders<K> {
@@ -101,6 +116,14 @@ public final class LockTable {
             this.growthBytes = growthBytes;
         }
 
+        public int lockCount() {
+            return locks.size();
+        }
+
+        private long tableBytes() {
+            return LockTable.tableBytes(1, locks.size(), effects.bytes());
+        }
+
         private int largeBytes() {
             return effects.bytes() > SMALL_BYTES * locks.size() ? effects.bytes() : 0;
         }
@@ -118,6 +141,15 @@ public final class LockTable {
     /** About what {@link #write} would take. It only reads counters. */
     public long bytes() {
         return effectBytes + 40L * count;
+    }
+
+    /** What it counts for in the {@link TableSpace}. */
+    public long tableBytes() {
+        return tableBytes(prepared.size(), count, effectBytes);
+    }
+
+    private static long tableBytes(long transactions, long locks, long effectBytes) {
+        return TRANSACTION_ROW_BYTES * transactions + LOCK_ROW_BYTES * locks + effectBytes;
     }
 
     /** X7. What the object holds is not decided yet. The transaction may be committed, and its program told so. */
@@ -211,6 +243,27 @@ public final class LockTable {
         if (largeBytes + owner.largeBytes() > Limit.LOCKED_BYTES.max()) throw RequestFailure.busy(Limit.LOCKED_BYTES);
     }
 
+    /**
+     * M2, X5. The transactions of a home that is down stay until it is back. So a home gets more of anything only while it would leave as
+     * much as it has, and the outage does not spread to the transactions of other homes.
+     */
+    public void checkShareFor(Prepared owner, TableSpace space) {
+        space.checkRoom(Table.PREPARED, owner.tableBytes());
+        Load held = byHome.get(owner.home);
+        if (held == null) return;
+        if (isOverShare(held.transactions, 1, Limit.PREPARED_TRANSACTIONS.max() - prepared.size())
+                || isOverShare(held.locks, owner.locks.size(), Limit.LOCKS.max() - count)
+                || isOverShare(held.largeBytes, owner.largeBytes(), Limit.LOCKED_BYTES.max() - largeBytes)
+                || isOverShare(held.tableBytes, owner.tableBytes(), space.mostBytes(Table.PREPARED) - tableBytes()))
+            throw new RequestFailure(
+                    Outcome.BUSY,
+                    "transactions that await the decision of shard " + owner.home + " have their share of its locks");
+    }
+
+    private static boolean isOverShare(long held, long more, long free) {
+        return more > 0 && held > free - more;
+    }
+
     /** Its locks have been checked against those that are held. */
     public void add(Prepared owner) {
         check(prepared.put(owner.id, owner) == null, "X5: a transaction is prepared once");
@@ -237,6 +290,13 @@ public final class LockTable {
         effectBytes += sign * owner.effects.bytes();
         largeBytes += sign * owner.largeBytes();
         reservedBytes += sign * owner.growthBytes;
+
+        Load load = byHome.computeIfAbsent(owner.home, _ -> new Load());
+        load.transactions += sign;
+        load.locks += sign * owner.locks.size();
+        load.largeBytes += sign * owner.largeBytes();
+        load.tableBytes += sign * owner.tableBytes();
+        if (load.transactions == 0) byHome.remove(owner.home);
     }
 
     private void change(Lock lock, long rank, int sign) {

@@ -43,6 +43,9 @@ public final class Mutator {
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
 
+    /** How many rows of the shard's tables it has added or removed. */
+    private int changedRows;
+
     public Mutator(Heap heap, ShardCollector collector, LockTable locks, ClaimTable claims) {
         this.locks = locks;
         this.claims = claims;
@@ -301,6 +304,14 @@ public final class Mutator {
         workBytes += bytes;
     }
 
+    public void countChangedRows(int rows) {
+        changedRows += rows;
+    }
+
+    public int changedRows() {
+        return changedRows;
+    }
+
     /** For a change to something other than an object. */
     public void onRollback(Runnable takeBack) {
         undo.onRollback(takeBack);
@@ -316,6 +327,7 @@ public final class Mutator {
         undo.commit();
         int spentBytes = workBytes;
         workBytes = 0;
+        changedRows = 0;
         if (spentBytes > 64 << 10) {
             before = new Writer();
             scratch = new Writer();

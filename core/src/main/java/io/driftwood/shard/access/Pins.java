@@ -3,6 +3,7 @@ package io.driftwood.shard.access;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.RootProvider;
+import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -23,6 +24,10 @@ public final class Pins {
     static final int MAX_NAME_BYTES = Limit.ROOT_NAME_BYTES.max();
     static final int MAX_ROOTS = Limit.ROOTS.max();
     public static final int NO_TOKEN = 0;
+
+    /** M2: what a ticket takes of the Java heap. */
+    private static final int TICKET_ROW_BYTES = 184;
+
     private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE, NO_TOKEN);
 
     public final FormerTargets former = new FormerTargets();
@@ -66,9 +71,16 @@ public final class Pins {
     }
 
     /** Promise 15: a ticket outlasts its issuer, so no one token may take all the places. */
-    public void checkRoomForTicket(int token) {
+    public void checkRoomForTicket(int token, TableSpace space) {
         Limit limit = ticketLimitReachedBy(token);
         if (limit != null) throw RequestFailure.busy(limit);
+        long heldBytes = (long) TICKET_ROW_BYTES * countByToken.getOrDefault(token, 0);
+        if (!space.hasRoom(Table.TICKETS, TICKET_ROW_BYTES, heldBytes)) throw Table.TICKETS.full();
+    }
+
+    /** What the tickets count for in the {@link TableSpace}. */
+    public long ticketTableBytes() {
+        return (long) TICKET_ROW_BYTES * tickets.size();
     }
 
     @Nullable

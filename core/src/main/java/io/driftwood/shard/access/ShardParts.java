@@ -2,8 +2,13 @@ package io.driftwood.shard.access;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
+import java.util.function.BooleanSupplier;
 
-/** The parts of a shard's replicated state that a commit checks and changes. */
+/**
+ * The parts of a shard's replicated state that a commit checks and changes.
+ *
+ * @param hasSettings whether the shard has switched to protocol 10 (U3)
+ */
 public record ShardParts(
         Heap heap,
         ShardCollector collector,
@@ -12,4 +17,6 @@ public record ShardParts(
         ClaimTable claims,
         NamedRoots roots,
         ChannelQueues channels,
-        Peers peers) {}
+        Peers peers,
+        TableSpace space,
+        BooleanSupplier hasSettings) {}

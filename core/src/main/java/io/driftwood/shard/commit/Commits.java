@@ -11,6 +11,7 @@ import io.driftwood.shard.access.Peers;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.ShardParts;
+import io.driftwood.shard.access.TableSpace;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.ObjectLayout;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the requests that are not batches: see {@link RequestKind}. A COMMIT, a PREPARE and a DECIDE each make two passes. The first
@@ -39,6 +41,8 @@ public final class Commits {
     private final LockTable locks;
     private final ClaimTable claims;
     private final Peers peers;
+    private final TableSpace space;
+    private final BooleanSupplier hasSettings;
     private final TransactionHome home;
     private final TransactionParticipant participant;
     private final BlankLeases leases;
@@ -56,6 +60,8 @@ public final class Commits {
         this.locks = parts.locks();
         this.claims = parts.claims();
         this.peers = parts.peers();
+        this.space = parts.space();
+        this.hasSettings = parts.hasSettings();
         this.home = home;
         this.participant = participant;
         this.leases = new BlankLeases(parts);
@@ -194,7 +200,9 @@ public final class Commits {
         wanted.addAll(keysRead);
         var prepared =
                 new LockTable.Prepared(id, homeShard, patienceMs, wanted, edits.effects.copy(), edits.growthBytes());
+        mutator.countChangedRows(prepared.lockCount());
         locks.checkRoomFor(prepared);
+        if (hasSettings.getAsBoolean()) locks.checkShareFor(prepared, space);
 
         puts.apply(in.array());
         writer.makeCells(prepared.effects);
@@ -222,7 +230,7 @@ public final class Commits {
 
     private boolean abort(TransactionId id, Reader in) {
         in.checkEnd();
-        participant.decide(id, false);
+        mutator.countChangedRows(participant.decide(id, false));
         return true;
     }
 

@@ -40,7 +40,8 @@ final class DelegationRequests {
         in.checkEnd();
         roots.checkKeptHere();
         long[] shards = peers.openShards();
-        results.checkRoomFor(Long.BYTES * (3 + shards.length + DelegatedRoots.MAX_REMEMBERED));
+        int seals = delegated.areCountsSealed() ? 1 : 0;
+        results.checkRoomFor(Long.BYTES * (3 + seals + shards.length + DelegatedRoots.MAX_REMEMBERED));
         results.plain()
                 .i64(delegated.beginRecall(name, roots.get(name), holdMs))
                 .longs(shards);
@@ -51,10 +52,12 @@ final class DelegationRequests {
     boolean noteRecalls(Reader in, Results results) {
         long count = in.i64();
         long[] latest = in.longs();
+        long seal = delegated.areCountsSealed() ? in.i64() : 0;
         in.checkEnd();
         if (latest.length > DelegatedRoots.MAX_REMEMBERED) throw new RequestFailure("it lists too many recalls");
         results.checkRoomFor(1);
-        results.plain().bool(delegated.note(count, latest));
+        if (delegated.areCountsSealed()) delegated.noteSealed(count, latest, seal);
+        results.plain().bool(delegated.areCountsSealed() || delegated.note(count, latest));
         return true;
     }
 

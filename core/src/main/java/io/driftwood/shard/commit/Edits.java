@@ -115,6 +115,7 @@ final class Edits {
 
     /** Named roots change only at the home, so they are no {@link Effects}. */
     void applyRoots(int program) {
+        mutator.countChangedRows(newRoots.size());
         if (!newRoots.isEmpty()) newRoots.forEach((name, ref) -> roots.set(name, ref, program));
     }
 

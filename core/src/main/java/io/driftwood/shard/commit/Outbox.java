@@ -33,6 +33,8 @@ public final class Outbox {
     /** Buffers are kept for use again while they come to no more than this in all. */
     private static final int KEPT_BYTES = 512 << 10;
 
+    private static final int DECISION_ROW_BYTES = 80;
+
     private final ShardCollector collector;
     private final LongConsumer endTransit;
     private final Int2ObjectHashMap<Queue> byDestination = new Int2ObjectHashMap<>();
@@ -106,6 +108,11 @@ public final class Outbox {
 
     public int bytes() {
         return bytes;
+    }
+
+    /** M2: what it counts for on the Java heap. */
+    public long tableBytes() {
+        return bytes + (long) DECISION_ROW_BYTES * decisions;
     }
 
     private Queue queue(int destination) {

@@ -29,13 +29,14 @@ public final class TransactionParticipant {
         this.writer = new EffectWriter(parts);
     }
 
-    /** Ends a transaction, unless it has ended already. Its prepare made every check and reserved its room. */
-    public void decide(TransactionId id, boolean commits) {
+    /** Ends a transaction, unless it has ended already. Its prepare made every check and reserved its room. Returns how many locks it had. */
+    public int decide(TransactionId id, boolean commits) {
         LockTable.Prepared prepared = locks.release(id);
-        if (prepared == null) return;
+        if (prepared == null) return 0;
         if (commits) writer.apply(prepared.effects);
         else writer.abort(prepared.effects);
         mutator.finish();
+        return prepared.lockCount();
     }
 
     /**

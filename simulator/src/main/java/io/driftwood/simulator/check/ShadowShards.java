@@ -1,5 +1,6 @@
 package io.driftwood.simulator.check;
 
+import io.driftwood.directory.DirectorySettings;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Loop;
@@ -92,7 +93,9 @@ public final class ShadowShards implements AutoCloseable {
                 relay,
                 new MemoryBudget(),
                 new TurnBudget(),
-                new VersionRange(VersionRange.FIRST, Character.MAX_VALUE));
+                new VersionRange(VersionRange.FIRST, Character.MAX_VALUE),
+                DirectorySettings.DEFAULT::tableBytesOfNode,
+                () -> 0);
     }
 
     /** The shadows of a cluster that is founded on copies of these shards, of any time. */

@@ -158,14 +158,17 @@ public record Tuning(
                 random.oneOf(16 << 10, 1 << 20),
                 random.oneOf(512, 4 << 10));
         long memoryLimitBytes = random.oneOf(12 << 10, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28);
+        long turnNs = random.oneOf(20, 100, 100, 1000) * US;
+        long diskNs = random.oneOf(100, 1000, 4000) * US;
+        int scarcity = random.oneOf(1, 1, 1, 1 << 13, 1 << 15);
         return new Tuning(
                 memoryLimitBytes,
-                random.oneOf(20, 100, 100, 1000) * US,
-                random.oneOf(100, 1000, 4000) * US,
-                directory,
+                turnNs,
+                diskNs,
+                scarcity == 1 ? directory : directory.withTableBytes(16 << 10),
                 collector,
                 replication,
                 storage,
-                MemoryBudget.DEFAULT_BYTES / random.oneOf(1, 1, 1, 1 << 13, 1 << 15));
+                MemoryBudget.DEFAULT_BYTES / scarcity);
     }
 }
