@@ -491,7 +491,9 @@ final class RequestHandler {
 
     private void mark(long id, Link from, MarkMessage mark) {
         if (!log.admitsWaiter(Priority.SYSTEM)) return;
-        referrers.reported(SessionId.program(id), mark.cycle(), mark.refs());
+        // Only the latest cycle's reports are kept, so a false number would hide all others.
+        if (mark.cycle() <= state.collector.cycle())
+            referrers.reported(SessionId.program(id), mark.cycle(), mark.refs());
         var ack = new MarkAckMessage(mark.cycle(), mark.token());
         collector.receiveMarks(
                 mark.cycle(), mark.refs(), mark.refs().length, 0, () -> from.send(ack.frame(out, shard)));

@@ -94,6 +94,19 @@ class OperatorQueriesTest {
     }
 
     @Test
+    void aMarkOfACycleThatHasNotBegunHidesNoLaterReport() {
+        long held = rig.allocate();
+        rig.barrierOn(1);
+        for (Writer marks : List.of(
+                new Writer().i64(1L << 62).i64(1).longs(new long[0]),
+                new Writer().i64(1).i64(2).longs(new long[] {held}))) {
+            rig.leader.fromProgram(MessageType.MARK, 1, rig.program, Reader.of(marks.toArray()));
+            rig.settle();
+        }
+        assertEquals(List.of(Kind.PROGRAM), kinds(held));
+    }
+
+    @Test
     void aReportThatIsTooLongToKeepIsOwnedUpTo() {
         long last = rig.allocate();
         long[] refs = new long[1024];
