@@ -16,7 +16,7 @@ The launcher reads the node's saved map before it sizes the heap (`StoredLoad`).
 
 Three other designs were weighed, and not built. To count the tables against the limit on objects would need a Java heap as large as `memory`, and a full shard could not lease the messages that would empty it. A fixed part of that limit is too little for a small node, or too much for one of 2 GiB. A high ceiling for every node would let garbage take a full node past its container.
 
-**What it leaves.** Under protocol 9 a running node can still be filled until it exits, since members must refuse as the earlier release does. A checkpoint is never refused either, so a node that is sent many shards whose tables were filled on larger nodes can exit. Both then start again, with the higher ceiling. The remote SATB queue, the records of finished migrations and the named roots keep their fixed bounds.
+**What it leaves.** Under protocol 9 a running node can still be filled until it exits, since members must refuse as the earlier release does. A checkpoint is never refused either, so a node that is sent many shards whose tables were filled on larger nodes [can exit](full-tables-moved.md). Both then start again, with the higher ceiling. The remote SATB queue, the records of finished migrations and the named roots keep their fixed bounds. `cluster up` still sizes its nodes by their settings alone.
 
 **Tests.** `TableSpaceTest` and `CrowdedRestartTest`. The simulator gives two seeds in five a tiny limit. Under protocol 9 the script ended two nodes, and both stayed up after their restart. Under protocol 10 no node exits, but the script gives up with code 2: its consumers ask to wait ten minutes for a lease, and at the limit they do. A copy whose calls give up soon, and go on to the next shard, filled all 24 and passed.
 
