@@ -45,7 +45,7 @@ final class BackupCommand implements Runnable {
             CompletableFuture<Manifest> backup = BackupRun.start(loop, this::ask, new Progress(files));
             while (!backup.isDone()) loop.turn();
             if (backup.isCompletedExceptionally()) {
-                files.clear();
+                files.giveUp();
                 Throwable failure = backup.exceptionNow();
                 throw new CommandException(
                         "there is no backup: " + (failure instanceof BackupException ? failure.getMessage() : failure));

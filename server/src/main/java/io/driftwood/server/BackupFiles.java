@@ -29,6 +29,7 @@ import java.util.zip.CheckedInputStream;
 /** The directory that {@code driftwood backup} makes: a file for each shard, and a manifest. What is wrong with one is an {@link IllegalArgumentException}. */
 public record BackupFiles(Path directory) {
     private static final String MANIFEST = "manifest";
+    private static final String UNFINISHED = "unfinished-backup";
     private static final String SHARD = "shard-";
     private static final String TITLE = "A backup in Driftwood's format ";
     private static final int MAX_CHUNK_BYTES = 16 << 20;
@@ -43,6 +44,7 @@ public record BackupFiles(Path directory) {
     public boolean exists() throws IOException {
         return Files.isDirectory(directory)
                 && (Files.isRegularFile(directory.resolve(MANIFEST))
+                        || Files.exists(directory.resolve(UNFINISHED))
                         || !shardFiles().isEmpty());
     }
 
@@ -55,7 +57,12 @@ public record BackupFiles(Path directory) {
     }
 
     public void create() throws IOException {
-        StagedDirectory.createEmpty(directory);
+        StagedDirectory.claim(directory, UNFINISHED);
+    }
+
+    public void giveUp() throws IOException {
+        clear();
+        Files.delete(directory.resolve(UNFINISHED));
     }
 
     /** Of a backup that is being written. */
@@ -74,6 +81,7 @@ public record BackupFiles(Path directory) {
                 directory.resolve(MANIFEST),
                 TITLE + FileFormat.VERSION,
                 out -> manifest.write(out.i64(System.currentTimeMillis())));
+        Files.delete(directory.resolve(UNFINISHED));
     }
 
     public Contents read() throws IOException {

@@ -3,6 +3,7 @@ package io.driftwood.server.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,8 +23,7 @@ public final class StagedDirectory {
     public static void fill(Path to, Path from, Contents contents) throws IOException {
         if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()) && isEmpty(to))
             throw new IllegalArgumentException(to + " is inside the backup");
-        createEmpty(to);
-        Path stage = Files.createDirectory(to.resolve(UNFINISHED), OwnerOnly.DIRECTORY);
+        Path stage = claim(to, UNFINISHED);
         try {
             contents.writeTo(stage);
             DurableFiles.syncTree(stage);
@@ -36,10 +36,25 @@ public final class StagedDirectory {
         DurableFiles.sync(to.toRealPath().resolve(".."));
     }
 
-    /** @throws IllegalArgumentException if it is there, and has something in it */
-    public static void createEmpty(Path directory) throws IOException {
-        if (!isEmpty(directory)) throw new IllegalArgumentException(directory + " is not empty");
+    /**
+     * Takes an empty directory for one command, by making another inside it, which is returned.
+     *
+     * @throws IllegalArgumentException if it has something in it, such as another command's claim
+     */
+    public static Path claim(Path directory, String name) throws IOException {
+        var taken = new IllegalArgumentException(directory + " is not empty");
+        if (!isEmpty(directory)) throw taken;
         DurableFiles.createDirectories(directory, OwnerOnly.DIRECTORY);
+        Path claim = directory.resolve(name);
+        try {
+            Files.createDirectory(claim, OwnerOnly.DIRECTORY);
+        } catch (FileAlreadyExistsException _) {
+            throw taken;
+        }
+        // Another command may have come and gone since the first look.
+        if (list(directory).equals(List.of(claim))) return claim;
+        Files.delete(claim);
+        throw taken;
     }
 
     private static boolean isEmpty(Path directory) throws IOException {
