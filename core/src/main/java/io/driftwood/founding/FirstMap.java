@@ -70,6 +70,9 @@ final class FirstMap {
                 .ifPresent(copy -> nodes.add(copy.node()));
         // An absent node is given no member, since a recovery waits for every node of the placement (R4).
         for (int node : placed) if (present.containsKey(node) && !nodes.contains(node)) nodes.add(node);
+        // A member that was leaving stays, if its successor is absent. Its copy would be deleted with none in its
+        // place.
+        for (ShardCopy copy : copies) if (!nodes.contains(copy.node())) nodes.add(copy.node());
         while (nodes.size() < MIN_FOUNDERS) nodes.add(another(nodes));
 
         ShardCopy source = best != null ? best : new ShardCopy(id, nodes.getFirst(), LogPosition.START);

@@ -120,4 +120,10 @@ class FoundingPlanTest {
         ClusterMap finished = unfinished.withAncestry(unfinished.ancestry().opened(0));
         assertFalse(draw(finished, Set.of(), COPIES).map().ancestry().hasLoss());
     }
+
+    @Test
+    void aMemberThatWasLeavingStaysIfItsSuccessorIsAbsent() {
+        List<ShardCopy> copies = List.of(copy(1, 1, 2, 9), copy(1, 2, 2, 9), copy(1, 5, 2, 9));
+        assertArrayEquals(new int[] {1, 2, 5}, nodesOf(draw(FORMER, Set.of(3), copies), 1));
+    }
 }
