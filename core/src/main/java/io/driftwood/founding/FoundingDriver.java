@@ -84,7 +84,12 @@ public final class FoundingDriver {
             found = Findings.ofPrune(found.pruned() - now.findings().pruned());
         FoundingPhase phase = switch (now.phase()) {
             case DROP -> FoundingPhase.SETTLE;
-            case SETTLE -> directory.map().ancestry().hasLoss() ? FoundingPhase.PRUNE : FoundingPhase.SURVEY;
+            case SETTLE -> {
+                if (!directory.map().ancestry().hasLoss()) yield FoundingPhase.SURVEY;
+                yield directory.map().protocol() >= 10 ? FoundingPhase.RELINK : FoundingPhase.PRUNE;
+            }
+            case RELINK -> FoundingPhase.RELINK_OLDER;
+            case RELINK_OLDER -> FoundingPhase.PRUNE;
             // A forwarder may have led to one that has only just been freed.
             case PRUNE -> found.pruned() > 0 ? FoundingPhase.PRUNE : FoundingPhase.SURVEY;
             case SURVEY, OPEN -> FoundingPhase.OPEN;

@@ -29,9 +29,10 @@ public final class Heap {
     private final Compactor compactor = new Compactor(words, pages, cells, live, this::beforeRebuild);
     private final Bitmap frozen = new Bitmap();
     private final HeapTally tally = new HeapTally(words);
-    private final HeapRecords records = new HeapRecords(words, slots, cells, tally, frozen);
+    private final MigrantIds origins = new MigrantIds();
+    private final HeapRecords records = new HeapRecords(words, slots, cells, tally, frozen, origins);
 
-    private long allocated;
+    long allocated;
     private long layoutVersion;
     private long extraBytes;
     private long gapBytes;
@@ -73,7 +74,7 @@ public final class Heap {
         return Refs.of(shard, slot, Math.max(0, cells.generationIfLive(existing(slot))));
     }
 
-    private boolean isLive(int slot) {
+    boolean isLive(int slot) {
         return live.get(existing(slot));
     }
 
@@ -389,6 +390,17 @@ public final class Heap {
         else frozen.clear(slot);
     }
 
+    /** T7: the id of an object that has migrated here, or null. */
+    public long origin(int slot) {
+        return origins.get(slot);
+    }
+
+    public void setOrigin(int slot, long id) {
+        requireLive(slot);
+        beforeChange(slot >>> 6, 0, 0);
+        origins.set(slot, id);
+    }
+
     public void free(int slot) {
         free(slot >>> 6, 1L << slot);
     }
@@ -405,6 +417,7 @@ public final class Heap {
             cells.release(slot);
         }
         words.clearBits(Words.WRITTEN, word, bits);
+        origins.forget(word, bits);
         slots.vacate(word, bits);
     }
 
@@ -421,7 +434,7 @@ public final class Heap {
         cells.writeBlanks(word); // They would seem to have the new generation.
     }
 
-    private void beforeRebuild(int word) {
+    void beforeRebuild(int word) {
         beforeChange(word, 0, ~live.word(word));
     }
 
@@ -459,7 +472,7 @@ public final class Heap {
 
     /** What a checkpoint has besides {@link #bytes}. A word is never given back, since it has a generation (H1, H6). */
     public long freeSlotBytes() {
-        return (long) HeapRecords.WORD_BYTES * words();
+        return (long) HeapRecords.WORD_BYTES * words() + HeapRecords.ORIGIN_BYTES * origins.count();
     }
 
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
@@ -495,7 +508,7 @@ public final class Heap {
 
     public long residentBytes() {
         long bitmapBytes = live.sizeBytes() + tally.large.sizeBytes() + frozen.sizeBytes();
-        return cells.residentBytes() + words.residentBytes() + bitmapBytes + extraBytes;
+        return cells.residentBytes() + words.residentBytes() + origins.residentBytes() + bitmapBytes + extraBytes;
     }
 
     /** Whether compaction is under way, or must begin if {@link #bytes} is to bound the memory that is taken. */
@@ -533,27 +546,8 @@ public final class Heap {
         records.read(in);
     }
 
-    /** Begins a heap that goes on from another's references. Each of its slots is then to be adopted once. */
-    public void inherit(int slotCount, int baseGeneration) {
-        check(slots.end() == 0, "only an empty heap inherits slots");
-        raiseBaseGeneration(baseGeneration);
-        slots.extendTo(slotCount);
-    }
-
-    /** Makes a blank object that has this very reference. Its word gets a table, so its neighbours may be of any size. */
-    public void adopt(long ref) {
-        check(isLocal(ref), "a heap adopts only its own shard's references");
-        adoptFree(Refs.slot(ref), Refs.generation(ref));
-        records.restoreObject(
-                Refs.slot(ref), Refs.generation(ref), Cells.NO_ROOM, StoredImages.BLANK, 0, StoredImages.BLANK.length);
-        allocated++;
-    }
-
-    /** H1: the slot is free, and will give out only later generations than this. */
-    public void adoptFree(int slot, int generation) {
-        check(!isLive(slot), "H1: a slot is adopted once");
-        int highest = Math.max(generationOf(slot >>> 6), Tags.generation(generation));
-        slots.restoreTag(slot >>> 6, Tags.of(SizeClasses.UNSIZED, highest));
+    public Adoption adoption() {
+        return new Adoption(this, slots, records);
     }
 
     /** One past the highest slot ever used. */
@@ -581,6 +575,7 @@ public final class Heap {
         layoutVersion++;
         pages.close();
         words.close();
+        origins.close();
         live.clearAll();
     }
 }

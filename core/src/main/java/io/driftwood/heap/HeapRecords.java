@@ -17,10 +17,12 @@ import io.driftwood.wire.Writer;
  * TABLE   word  tag:i32 frozen:i64
  * RUN     word  tag:i32 frozen:i64                     the same, of a word that was worth a run to the writer
  * CELLS   word  class:u8 slots:i64 (generation:i32 image padding)...       as they lie in a run
+ * ORIGIN  slot  id:i64                                 of an object that has migrated here; from protocol version 10
  * </pre>
  */
 final class HeapRecords {
     static final int WORD_BYTES = 16;
+    static final int ORIGIN_BYTES = 12;
 
     /** Where the image begins in an OBJECT record. */
     static final int IMAGE_OFFSET = 8;
@@ -32,6 +34,7 @@ final class HeapRecords {
     private static final int TABLE = Refs.MAX_SLOTS;
     private static final int RUN = 2 * Refs.MAX_SLOTS;
     private static final int CELLS = 3 * Refs.MAX_SLOTS;
+    private static final int ORIGIN = 4 * Refs.MAX_SLOTS;
 
     private final Words words;
     private final SlotAllocator slots;
@@ -39,8 +42,10 @@ final class HeapRecords {
     private final Cells cells;
     private final HeapTally tally;
     private final Bitmap frozen;
+    private final MigrantIds origins;
 
-    HeapRecords(Words words, SlotAllocator slots, Cells cells, HeapTally tally, Bitmap frozen) {
+    HeapRecords(Words words, SlotAllocator slots, Cells cells, HeapTally tally, Bitmap frozen, MigrantIds origins) {
+        this.origins = origins;
         this.words = words;
         this.slots = slots;
         this.live = slots.live;
@@ -64,6 +69,10 @@ final class HeapRecords {
 
     private void writeWord(int word, boolean hasRun, Writer out) {
         out.i32((hasRun ? RUN : TABLE) | word).i32(slots.tag(word)).i64(frozen.word(word));
+        for (long bits = origins.in(word); bits != 0; bits &= bits - 1) {
+            int slot = 64 * word + Long.numberOfTrailingZeros(bits);
+            out.i32(ORIGIN | slot).i64(origins.get(slot));
+        }
     }
 
     void writeObject(int slot, Writer out) {
@@ -103,6 +112,7 @@ final class HeapRecords {
                 restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
             }
             case CELLS -> readCells(number, in);
+            case ORIGIN -> origins.set(number, in.i64());
             default -> throw new MalformedException("no record of a heap begins with " + head);
         }
     }

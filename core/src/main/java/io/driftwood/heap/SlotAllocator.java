@@ -98,6 +98,37 @@ final class SlotAllocator {
         Arrays.fill(fresh, 0);
     }
 
+    /**
+     * H9. Every word skips the same number of generations. That is an eighth to a quarter of what is left of the first half of the era's,
+     * so no number of foundings can use them up. It varies, so that two clusters that are founded on one backup differ too.
+     */
+    void skipGenerations(long luck) {
+        int least = Math.max(0, LAST_COUNT / 2 - (baseGeneration & LAST_COUNT)) / 8;
+        int gap = least + Math.floorMod(luck, least + 1);
+        for (int word = 0; word < words.count(); word++) {
+            int generation = Tags.generation(tag(word));
+            if (generation > baseGeneration) raise(word, Math.min(generation + gap, generation | LAST_COUNT));
+        }
+        raiseBaseGeneration(baseGeneration + gap);
+    }
+
+    /** Makes ready for an object whose reference was given out by a state that has been lost. */
+    void reserve(int slot, int generation) {
+        int known = words.count();
+        extendTo(Math.max(end, slot + 1));
+        for (int word = known; word < words.count(); word++) file(word);
+        raise(slot >>> 6, Math.max(generation, Tags.generation(tag(slot >>> 6))));
+    }
+
+    /** It closes the word, if a class has it open. */
+    private void raise(int word, int generation) {
+        beforeOpening.accept(word);
+        int sizeClass = Tags.sizeClass(tag(word));
+        if (openWords[sizeClass] == word) fresh[sizeClass] = 0;
+        setTag(word, Tags.of(sizeClass, generation));
+        file(word);
+    }
+
     boolean hasOpenWord(int sizeClass) {
         return fresh[sizeClass] != 0;
     }

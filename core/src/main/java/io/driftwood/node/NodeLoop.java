@@ -158,6 +158,7 @@ final class NodeLoop implements LoopView {
                     PASSED_READ,
                     CONVOY,
                     STEP,
+                    RELINK,
                     PROBE,
                     PROBE_ACK -> nodeToShard(type, group, from, body);
             default -> throw new MalformedException("a node does not take " + type);

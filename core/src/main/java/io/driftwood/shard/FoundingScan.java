@@ -13,8 +13,10 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
+import io.driftwood.wire.message.RelinkMessage;
 import io.driftwood.wire.message.StepMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a shard, for a PRUNE or a SURVEY. It takes a batch of references, asks their shards which of them name no object,
+ * One pass over a shard, to relink, prune or survey. It takes a batch of references, asks their shards which of them lead nowhere,
  * and waits for all the answers before it takes the next. Nothing of it is replicated, so a new leader begins again.
  */
 final class FoundingScan {
@@ -72,7 +74,7 @@ final class FoundingScan {
         loop = context.loop();
         alarm = new Alarm(loop);
         resendNs = context.settings().resendNs() / 2;
-        if (isPruning() || !routes.map().ancestry().hasLoss()) return;
+        if (step.phase() != FoundingPhase.SURVEY || !routes.map().ancestry().hasLoss()) return;
         state.pins.forEachRoot((name, ref) -> pins.add(Referrer.root(ref, Referrer.Kind.ROOT, 0, name)));
         state.pins.forEachFormerTarget((name, ref) -> pins.add(Referrer.root(ref, Referrer.Kind.FORMER_ROOT, 0, name)));
         // A ticket's number is all that it takes to redeem it, so that is not shown.
@@ -87,6 +89,10 @@ final class FoundingScan {
         return step.phase() == FoundingPhase.PRUNE;
     }
 
+    private boolean isRelinking() {
+        return step.phase() == FoundingPhase.RELINK || step.phase() == FoundingPhase.RELINK_OLDER;
+    }
+
     private boolean hasSeenAll() {
         return pins.isEmpty() && slot == heap.slotCount();
     }
@@ -95,6 +101,7 @@ final class FoundingScan {
     @Nullable
     Findings findings() {
         if (!hasSeenAll() || !unanswered.isEmpty() || !toPrune.isEmpty() || unappliedRecords > 0) return null;
+        if (isRelinking()) return Findings.NONE;
         return isPruning()
                 ? Findings.ofPrune(state.founding.pruned())
                 : Findings.ofSurvey(typesInUse, lostReferences, listed);
@@ -119,7 +126,11 @@ final class FoundingScan {
             check(pins.remove());
             return;
         }
-        if (heap.live().get(slot)) {
+        if (isRelinking()) {
+            long id = heap.origin(slot);
+            if (id != Refs.NULL)
+                check(new Referrer(id, Referrer.Kind.OBJECT, heap.refAt(slot), 0, heap.type(slot), ""));
+        } else if (heap.live().get(slot)) {
             int type = heap.type(slot);
             if (field == 0) noteObject(type);
             boolean followsEdges = isPruning()
@@ -147,8 +158,9 @@ final class FoundingScan {
 
     private void check(Referrer referrer) {
         int shard = Refs.shard(referrer.target());
-        boolean isElsewhere = !heap.isLocal(referrer.target()) && (unanswered.containsKey(shard) || isOpen(shard));
-        if (isElsewhere) {
+        // An object may have come back to its own shard, which then asks itself.
+        boolean mustAsk = isRelinking() || !heap.isLocal(referrer.target());
+        if (mustAsk && (unanswered.containsKey(shard) || isOpen(shard))) {
             unanswered.computeIfAbsent(shard, _ -> new ArrayList<>()).add(referrer);
             batchSize++;
         } else if (!heap.contains(referrer.target())) {
@@ -162,7 +174,7 @@ final class FoundingScan {
     }
 
     private void leadsNowhere(Referrer referrer) {
-        if (isPruning()) {
+        if (isPruning() || isRelinking()) {
             toPrune.addLong(referrer.holder());
             return;
         }
@@ -175,12 +187,18 @@ final class FoundingScan {
         if (!isRepeat) token = loop.random().nextLong(1, Long.MAX_VALUE);
         resendAtNs = nowNs + resendNs;
         unanswered.forEach((shard, referrers) -> {
-            long[] refs = referrers.stream().mapToLong(Referrer::target).toArray();
-            Writer frame = new ProbeMessage(heap.shard(), step(), token, refs).frame(new Writer(), shard);
+            Writer frame = question(referrers).frame(new Writer(), shard);
             Link leader = routes.toLeader(shard);
             if (leader != null) leader.send(frame);
             if (isRepeat) routes.sendToOthers(shard, frame);
         });
+    }
+
+    private MessageBody question(List<Referrer> referrers) {
+        long[] targets = referrers.stream().mapToLong(Referrer::target).toArray();
+        if (!isRelinking()) return new ProbeMessage(heap.shard(), step(), token, targets);
+        long[] copies = referrers.stream().mapToLong(Referrer::holder).toArray();
+        return new RelinkMessage(heap.shard(), step(), token, targets, copies);
     }
 
     void answered(ProbeAckMessage ack) {
@@ -196,7 +214,7 @@ final class FoundingScan {
 
     private boolean proposePruning() {
         byte[] body = new Writer().longs(toPrune.toLongArray()).toArray();
-        if (!log.add(RecordKind.PRUNE, Reader.of(body), Priority.SYSTEM)) {
+        if (!log.add(isPruning() ? RecordKind.PRUNE : RecordKind.DISOWN, Reader.of(body), Priority.SYSTEM)) {
             alarm.ringWithin(resendNs, loop.nanoTime());
             return false;
         }

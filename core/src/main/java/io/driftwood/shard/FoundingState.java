@@ -3,10 +3,12 @@ package io.driftwood.shard;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.commit.Outbox;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RelinkMessage;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -43,16 +45,20 @@ final class FoundingState {
         step = next;
         phase = FoundingPhase.read(record);
         switch (phase) {
-            case DROP -> drop(state);
+            case DROP -> {
+                drop(state);
+                // The low bits of the id are those of the former cluster's.
+                if (state.protocol >= 10) state.heap.adoption().skipGenerations(cluster >>> ClusterMap.ORIGIN_BITS);
+            }
             case SETTLE -> settle(state, BitSet.valueOf(record.longs())::get);
             // Every move has ended everywhere. What is left is of moves that their sources have lost, and would pin
             // copies for ever, or be taken for the answers to new moves with the same numbers.
-            case PRUNE -> state.incoming.forgetAll();
-            case SURVEY, OPEN -> {}
+            case RELINK, PRUNE -> state.incoming.forgetAll();
+            case RELINK_OLDER, SURVEY, OPEN -> {}
         }
     }
 
-    private void drop(ShardState state) {
+    void drop(ShardState state) {
         pruned = 0;
         // The other shards may be at any other point of the cycle, or of an earlier one.
         state.collector.giveUpCycle();
@@ -74,6 +80,24 @@ final class FoundingState {
             if (!exists.test(queue.destination)) state.outbox.drop(queue.destination, queue.end());
         for (LockTable.Prepared prepared : List.copyOf(state.locks.prepared()))
             if (!exists.test(prepared.home)) state.participant.decide(prepared.id, false);
+    }
+
+    /** Takes the body of a {@link RecordKind#RELINK} record. */
+    void relink(Reader record, ShardState state) {
+        boolean hasLost = record.bool();
+        boolean isEmptied = record.bool();
+        RelinkMessage found = RelinkMessage.read(record);
+        // Once the step is over, the object may move on, or be freed.
+        if (found.step() != step) return;
+        for (int i = 0; i < found.ids().length; i++)
+            state.forwarders.relink(
+                    found.ids()[i], found.copies()[i], phase == FoundingPhase.RELINK, hasLost, isEmptied);
+    }
+
+    /** Takes the body of a {@link RecordKind#DISOWN} record. A later founding would otherwise take these for the latest copies. */
+    void disown(Reader record, ShardState state) {
+        for (long copy : record.longs())
+            if (state.heap.contains(copy)) state.heap.setOrigin(Refs.slot(copy), Refs.NULL);
     }
 
     /** Takes the body of a {@link RecordKind#PRUNE} record. */

@@ -14,11 +14,13 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
+import io.driftwood.wire.message.RelinkMessage;
 import io.driftwood.wire.message.StepDoneMessage;
 import io.driftwood.wire.message.StepMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,12 +81,16 @@ final class FoundingSteps {
         return switch (asked.phase()) {
             case DROP -> Findings.ofDrop(FoundingState.highestProgram(state), state.collector.cycle(), doubts());
             case SETTLE -> isSettled() ? Findings.NONE : null;
-            case PRUNE, SURVEY -> {
-                if (scan == null || scan.step() != asked.step()) scan = new FoundingScan(asked, state, log, context);
-                yield scan.findings();
-            }
+            case RELINK -> mayHaveLostWrites(state.heap.shard()) ? Findings.NONE : scanned(asked);
+            case RELINK_OLDER -> mayHaveLostWrites(state.heap.shard()) ? scanned(asked) : Findings.NONE;
+            case PRUNE, SURVEY -> scanned(asked);
             case OPEN -> null;
         };
+    }
+
+    private @Nullable Findings scanned(StepMessage asked) {
+        if (scan == null || scan.step() != asked.step()) scan = new FoundingScan(asked, state, log, context);
+        return scan.findings();
     }
 
     /** An inquiry may yet add an abort to the outbox, but only for a participant that is not settled itself. */
@@ -123,6 +129,23 @@ final class FoundingSteps {
                 .filter(ref -> !state.heap.contains(ref))
                 .toArray();
         from.send(new ProbeAckMessage(state.heap.shard(), probe.token(), absent).frame(new Writer(), probe.source()));
+    }
+
+    void relink(Link from, RelinkMessage found) {
+        if (!map().ancestry().isFounding() || step() != found.step() || !log.admitsWaiter(Priority.SYSTEM)) return;
+        int shard = state.heap.shard();
+        Writer body = new Writer()
+                .bool(mayHaveLostWrites(shard))
+                .bool(map().ancestry().isEmptied(shard));
+        found.write(body);
+        if (!log.add(RecordKind.RELINK, Reader.of(body.toArray()), Priority.SYSTEM)) return;
+        log.afterApply(() -> {
+            long[] refused = IntStream.range(0, found.ids().length)
+                    .filter(i -> state.forwarders.targetOf(found.ids()[i]) != found.copies()[i])
+                    .mapToLong(i -> found.ids()[i])
+                    .toArray();
+            from.send(new ProbeAckMessage(shard, found.token(), refused).frame(new Writer(), found.source()));
+        });
     }
 
     void answered(ProbeAckMessage ack) {

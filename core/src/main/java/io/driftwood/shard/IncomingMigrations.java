@@ -9,13 +9,17 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 
 /** T4: this shard's side of other shards' migrations. Each source is an exactly-once client of it. */
 final class IncomingMigrations {
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
+    private final Forwarders forwarders;
+    private final BooleanSupplier copiesHaveIds;
     private final TreeMap<Integer, Source> sources = new TreeMap<>();
 
     private static final class Source {
@@ -25,10 +29,25 @@ final class IncomingMigrations {
         final TreeMap<Long, Arrival> arrivals = new TreeMap<>();
     }
 
-    /** @param copy null if the shard was full: a refusal is a recorded result too (R5) */
-    private record Arrival(long copy, boolean pinned) {}
+    /**
+     * @param copy null if the shard was full: a refusal is a recorded result too (R5)
+     * @param origin the id that a pinned copy is to have if its move is committed, or null
+     * @param checksum that of its image as it came
+     */
+    private record Arrival(long copy, boolean pinned, long origin, int checksum) {
+        static Arrival unpinned(long copy) {
+            return new Arrival(copy, false, Refs.NULL, 0);
+        }
+    }
 
-    IncomingMigrations(Heap heap, ShardCollector collector, Mutator mutator) {
+    IncomingMigrations(
+            Heap heap,
+            ShardCollector collector,
+            Mutator mutator,
+            Forwarders forwarders,
+            BooleanSupplier copiesHaveIds) {
+        this.forwarders = forwarders;
+        this.copiesHaveIds = copiesHaveIds;
         this.heap = heap;
         this.collector = collector;
         this.mutator = mutator;
@@ -42,7 +61,7 @@ final class IncomingMigrations {
         source.oldest = Math.max(source.oldest, move.oldest());
         while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
             // Still pinned only if the source has lost the move, and so only during a founding.
-            unpin(source, source.arrivals.firstKey());
+            unpin(source, source.arrivals.firstKey(), false);
             source.arrivals.pollFirstEntry();
         }
         switch (move.stage()) {
@@ -55,13 +74,13 @@ final class IncomingMigrations {
             }
             case SHORTEN -> {
                 var shortcut = MoveMessage.Shortcut.read(in);
-                shorten(heap, collector, shortcut.home(), shortcut.from(), shortcut.to());
+                forwarders.shorten(shortcut.home(), shortcut.from(), shortcut.to());
             }
-            case UNPIN -> unpin(source, id);
+            case UNPIN -> unpin(source, id, true);
             case DROP -> {
-                unpin(source, id);
+                unpin(source, id, false);
                 // Its SAVE may still be on its way.
-                if (id >= source.oldest) source.arrivals.putIfAbsent(id, new Arrival(Refs.NULL, false));
+                if (id >= source.oldest) source.arrivals.putIfAbsent(id, Arrival.unpinned(Refs.NULL));
             }
         }
     }
@@ -72,32 +91,46 @@ final class IncomingMigrations {
             long copy = mutator.create();
             mutator.fill(Refs.slot(copy), image.array(), image.position(), ObjectLayout.skip(image));
             collector.export(copy);
-            return new Arrival(copy, true);
+            boolean hasId = copiesHaveIds.getAsBoolean() && image.hasMore();
+            return new Arrival(copy, true, hasId ? image.i64() : Refs.NULL, hasId ? checksumOf(copy) : 0);
         } catch (RequestFailure full) {
             mutator.rollBack();
-            return new Arrival(Refs.NULL, false);
+            return Arrival.unpinned(Refs.NULL);
         } finally {
             mutator.finish();
         }
     }
 
-    /** A compare-and-set, so that a late repeat cannot undo a later move's shortening. */
-    static void shorten(Heap heap, ShardCollector collector, long home, long from, long to) {
-        int slot = Refs.slot(home);
-        if (!heap.contains(home) || heap.type(slot) != ObjectLayout.FORWARDER) return;
-        if (heap.getRef(slot, 0) != from) return;
-        collector.edges().setRef(slot, 0, to);
-    }
-
-    private void unpin(Source source, long id) {
+    /** @param isCommitted whether the source has said that the object is a forwarder */
+    private void unpin(Source source, long id, boolean isCommitted) {
         Arrival arrival = source.arrivals.get(id);
         if (arrival == null || !arrival.pinned()) return;
-        source.arrivals.put(id, new Arrival(arrival.copy(), false));
+        if (isCommitted || isWritten(arrival)) accept(arrival);
+        source.arrivals.put(id, Arrival.unpinned(arrival.copy()));
         collector.barrier().onUnpin(arrival.copy());
+    }
+
+    /** T7. A program learns of a copy only from its forwarder, so a write proves the move even if the source is lost. */
+    private boolean isWritten(Arrival arrival) {
+        return arrival.origin() != Refs.NULL && checksumOf(arrival.copy()) != arrival.checksum();
+    }
+
+    private int checksumOf(long copy) {
+        Writer image = new Writer();
+        heap.copyImage(Refs.slot(copy), image);
+        var checksum = new CRC32C();
+        checksum.update(image.array(), 0, image.length());
+        return (int) checksum.getValue();
+    }
+
+    private void accept(Arrival arrival) {
+        if (arrival.origin() != Refs.NULL) heap.setOrigin(Refs.slot(arrival.copy()), arrival.origin());
     }
 
     /** No move may be under way anywhere, and no cycle. */
     void forgetAll() {
+        for (Source source : sources.values())
+            source.arrivals.values().stream().filter(this::isWritten).forEach(this::accept);
         sources.clear();
     }
 
@@ -110,7 +143,9 @@ final class IncomingMigrations {
 
     /** Whether this is a copy whose source has not finished with it. */
     boolean isArriving(long ref) {
-        return sources.values().stream().anyMatch(source -> source.arrivals.containsValue(new Arrival(ref, true)));
+        return sources.values().stream()
+                .flatMap(source -> source.arrivals.values().stream())
+                .anyMatch(arrival -> arrival.pinned() && arrival.copy() == ref);
     }
 
     void forEachPin(LongConsumer pin) {
@@ -123,8 +158,11 @@ final class IncomingMigrations {
         out.i32(sources.size());
         sources.forEach((shard, source) -> {
             out.u16(shard).i64(source.oldest).i32(source.arrivals.size());
-            source.arrivals.forEach(
-                    (id, arrival) -> out.i64(id).i64(arrival.copy()).bool(arrival.pinned()));
+            source.arrivals.forEach((id, arrival) -> {
+                out.i64(id).i64(arrival.copy()).bool(arrival.pinned());
+                if (arrival.pinned() && copiesHaveIds.getAsBoolean())
+                    out.i64(arrival.origin()).i32(arrival.checksum());
+            });
         });
     }
 
@@ -133,8 +171,15 @@ final class IncomingMigrations {
             Source source = new Source();
             sources.put(in.u16(), source);
             source.oldest = in.i64();
-            for (int more = in.count(17); more > 0; more--)
-                source.arrivals.put(in.i64(), new Arrival(in.i64(), in.bool()));
+            for (int more = in.count(17); more > 0; more--) source.arrivals.put(in.i64(), readArrival(in));
         }
+    }
+
+    private Arrival readArrival(Reader in) {
+        long copy = in.i64();
+        if (!in.bool()) return Arrival.unpinned(copy);
+        return copiesHaveIds.getAsBoolean()
+                ? new Arrival(copy, true, in.i64(), in.i32())
+                : new Arrival(copy, true, Refs.NULL, 0);
     }
 }

@@ -7,8 +7,8 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
 
 /**
- * A step of a migration, from its source (T4). After it comes the object's image for SAVE, a {@link Shortcut} for
- * SHORTEN, and nothing for UNPIN. It goes into the receiver's log as it came.
+ * A step of a migration, from its source (T4). After it comes the object's image for SAVE (and then its id, from
+ * version 10 of the protocol), a {@link Shortcut} for SHORTEN, and nothing for UNPIN. It goes into the receiver's log as it came.
  *
  * @param oldest the receiver may forget the source's moves below this (R5). Zero says nothing
  */
@@ -30,7 +30,10 @@ record MoveMessage(int source, long id, Move.Stage stage, long oldest) implement
 
     /** Checks what comes after it, so that nothing in the log is malformed. */
     void checkRest(Reader in) {
-        if (stage == Move.Stage.SAVE) ObjectLayout.skip(in);
+        if (stage == Move.Stage.SAVE) {
+            ObjectLayout.skip(in);
+            if (in.hasMore()) in.skip(Long.BYTES);
+        }
         if (stage == Move.Stage.SHORTEN) Shortcut.read(in);
     }
 

@@ -15,6 +15,7 @@ import io.driftwood.wire.Writer;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
@@ -28,6 +29,8 @@ final class OutgoingMigrations {
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
+    private final Forwarders forwarders;
+    private final BooleanSupplier copiesHaveIds;
     private final TreeMap<Long, Move> moves = new TreeMap<>();
     private final FailedMoves failed = new FailedMoves();
     private long started;
@@ -35,7 +38,14 @@ final class OutgoingMigrations {
     /** Whether some move has reached a stage that the leader has not asked for yet. */
     boolean hasNews;
 
-    OutgoingMigrations(Heap heap, ShardCollector collector, Mutator mutator) {
+    OutgoingMigrations(
+            Heap heap,
+            ShardCollector collector,
+            Mutator mutator,
+            Forwarders forwarders,
+            BooleanSupplier copiesHaveIds) {
+        this.forwarders = forwarders;
+        this.copiesHaveIds = copiesHaveIds;
         this.mutator = mutator;
         this.heap = heap;
         this.collector = collector;
@@ -83,7 +93,10 @@ final class OutgoingMigrations {
     void writeQuestion(Move move, Writer out) {
         new MoveMessage(heap.shard(), move.id, move.stage, oldestTo(move.peer())).frame(out, move.peer());
         switch (move.stage) {
-            case SAVE -> heap.copyImage(Refs.slot(move.object), out);
+            case SAVE -> {
+                heap.copyImage(Refs.slot(move.object), out);
+                if (copiesHaveIds.getAsBoolean()) out.i64(move.home);
+            }
             case SHORTEN -> new MoveMessage.Shortcut(move.home, move.object, move.copy).write(out);
             case UNPIN, DROP -> {}
         }
@@ -125,14 +138,9 @@ final class OutgoingMigrations {
             finish(move);
             return;
         }
-        Writer forwarder = new Writer()
-                .i64(ObjectLayout.header(ObjectLayout.FORWARDER, 1, 0, 0))
-                .i64(copy);
-        // G1. The copy may have been allocated since TRACE, and then only the barrier leads the mark to the body's
-        // targets.
-        collector.edges().replace(slot, forwarder.array(), 0, forwarder.length());
+        forwarders.forward(slot, copy);
         move.copy = copy;
-        if (heap.isLocal(move.home)) IncomingMigrations.shorten(heap, collector, move.home, move.object, copy);
+        if (heap.isLocal(move.home)) forwarders.shorten(move.home, move.object, copy);
         move.stage = heap.isLocal(move.home) ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
     }
 

@@ -35,6 +35,10 @@ enum RecordKind implements Coded {
     ENTER_STEP(20),
     /** A list of the blanks and forwarders that a founding frees. */
     PRUNE(21),
+    /** {@code hasLost:bool isEmptied:bool}, which say what this shard has lost, and the body of a RELINK frame. */
+    RELINK(40),
+    /** A list of the copies to which a founding has not relinked their ids. */
+    DISOWN(41),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
     PROTOCOL(30),
     /** The {@link ShardSettings} for the records that follow. */

@@ -122,8 +122,9 @@ public final class Shard implements StateMachine {
         if (term != null && term.log.admitsTask(Priority.SMALL)) term.log.confirm(() -> task.accept(term));
     }
 
-    /** Refuses programs' writes from now on. Only a shard that has no other member may do so. */
+    /** For a backup that is being read, which is to show what a restore would. Only a shard that has no other member may do so. */
     public void makeReadOnly() {
+        state.founding.drop(state);
         state.mutator.makeReadOnly();
     }
 
@@ -216,6 +217,8 @@ public final class Shard implements StateMachine {
             case PEERS -> state.peers.read(record);
             case ENTER_STEP -> state.founding.enter(record, state);
             case ROOT_COMMAND -> state.roots.protection.apply(RootCommand.read(record));
+            case RELINK -> state.founding.relink(record, state);
+            case DISOWN -> state.founding.disown(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i64());
@@ -338,6 +341,11 @@ public final class Shard implements StateMachine {
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
+    }
+
+    /** T7: the id of a copy that has migrated here, or null. */
+    public long origin(long copy) {
+        return state.heap.origin(Refs.slot(copy));
     }
 
     /** The version of the protocol that is in force after the entries that it has applied. */

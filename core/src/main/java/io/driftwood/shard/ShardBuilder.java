@@ -36,7 +36,7 @@ public final class ShardBuilder implements AutoCloseable {
         state = new ShardState(
                 shard,
                 new ShardContext(loop, nowhere, CollectorSettings.DEFAULT, ShardObserver.NONE, new MemoryBudget()));
-        state.heap.inherit(slots, baseGeneration);
+        state.heap.adoption().inherit(slots, baseGeneration);
         unaccountedSlots = slots;
     }
 
@@ -46,13 +46,14 @@ public final class ShardBuilder implements AutoCloseable {
     }
 
     private void adopt(long ref) {
-        state.heap.adopt(ref);
+        state.heap.adoption().adopt(ref);
         unaccountedSlots--;
     }
 
     /** H1: these slots hold nothing, and have given out generations up to this one. */
     public void unused(int firstSlot, int count, int generation) {
-        for (int slot = firstSlot; slot < firstSlot + count; slot++) state.heap.adoptFree(slot, generation);
+        for (int slot = firstSlot; slot < firstSlot + count; slot++)
+            state.heap.adoption().adoptFree(slot, generation);
         unaccountedSlots -= count;
     }
 

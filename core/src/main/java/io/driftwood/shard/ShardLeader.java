@@ -26,6 +26,7 @@ import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
+import io.driftwood.wire.message.RelinkMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.ShortcutMessage;
@@ -162,6 +163,7 @@ final class ShardLeader {
             }
             case STEP -> founding.asked(from, StepMessage.read(peek));
             case PROBE -> founding.probed(from, ProbeMessage.read(peek));
+            case RELINK -> founding.relink(from, RelinkMessage.read(peek));
             case PROBE_ACK -> founding.answered(ProbeAckMessage.read(peek));
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case CONVOY -> handler.convoyCame(ConvoyMessage.read(peek));

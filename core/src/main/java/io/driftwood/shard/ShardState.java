@@ -41,6 +41,7 @@ final class ShardState implements RootProvider {
     final Prefetcher prefetcher;
     final ChannelQueues channels;
     final Pins pins = new Pins();
+    final Forwarders forwarders;
     final OutgoingMigrations outgoing;
     final IncomingMigrations incoming;
     final ClientSessions sessions;
@@ -82,8 +83,9 @@ final class ShardState implements RootProvider {
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator, locks, space);
-        outgoing = new OutgoingMigrations(heap, collector, mutator);
-        incoming = new IncomingMigrations(heap, collector, mutator);
+        forwarders = new Forwarders(heap, collector);
+        outgoing = new OutgoingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);
+        incoming = new IncomingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);
         peers = new Peers(id);
         roots = new NamedRoots(id, pins, peers, locks, claims, collector.barrier());
         parts = new ShardParts(

@@ -162,14 +162,14 @@ class RunsTest {
 
     @Test
     void anInheritedWordMayHaveAnyMixtureOfSizesAndGenerations() {
-        heap.inherit(1000, 0);
+        heap.adoption().inherit(1000, 0);
         int[] generations = random.ints(1000, 1, 5000).toArray();
         for (int slot = 999; slot >= 0; slot--) {
             long ref = Refs.of(1, slot, generations[slot]);
             if (random.nextBoolean()) {
-                heap.adoptFree(slot, generations[slot]);
+                heap.adoption().adoptFree(slot, generations[slot]);
             } else {
-                heap.adopt(ref);
+                heap.adoption().adopt(ref);
                 replace(ref, image(12 + random.nextInt(900)));
             }
         }

@@ -33,6 +33,10 @@ public record Ancestry(int era, int typesEra, int reservedTypes, boolean isFound
         return IntStream.concat(IntStream.of(older), IntStream.of(emptied)).anyMatch(each -> each == shard);
     }
 
+    public boolean isEmptied(int shard) {
+        return IntStream.of(emptied).anyMatch(each -> each == shard);
+    }
+
     /** Whether the reference is from before a loss. If it names no object, that is then no fault of the collector's. */
     public boolean isFromBeforeALoss(long ref) {
         return Refs.era(ref) < era;

@@ -6,6 +6,10 @@ public enum FoundingPhase implements Coded {
     DROP(0),
     /** They empty their outboxes, decide their prepared transactions, and finish or call off their moves. */
     SETTLE(1),
+    /** After a loss, those that have lost nothing have the ids of the objects that migrated to them lead there again (T7). */
+    RELINK(5),
+    /** So do those that may have lost writes, where an id leads nowhere else. */
+    RELINK_OLDER(6),
     /** After a loss, they free unfilled blanks and forwarders that lead nowhere. It is repeated until it frees nothing. */
     PRUNE(2),
     /** They gather the type numbers in use and, after a loss, the references to lost objects. */

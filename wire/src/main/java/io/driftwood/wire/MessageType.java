@@ -73,6 +73,7 @@ public enum MessageType implements Coded {
     STEP_DONE(61, Sender.NODE),
     PROBE(62, Sender.NODE),
     PROBE_ACK(63, Sender.NODE),
+    RELINK(70, Sender.NODE),
 
     // Families of messages, each with a second code: within a Raft group, and between nodes and the directory
     REPLICATION(22, Sender.NODE),

@@ -24,19 +24,22 @@ import java.util.stream.Collectors;
 /** Sees each shard as it was given to a founding, and then all of them as the cluster opens. */
 final class FoundingCheck implements ShardObserver {
     private final World world;
+    private final ShadowShards first;
     private final ShadowShards shadows;
     private final ClusterMap map;
     private final Ancestry ancestry;
 
     private final Set<Integer> entered = new HashSet<>();
     private final Map<Long, byte[]> givenImages = new TreeMap<>();
+    private final Map<Long, Long> givenOrigins = new TreeMap<>();
     private final Set<Long> givenPosts = new TreeSet<>();
     private final Set<Long> givenLocked = new TreeSet<>();
 
     /** The references that named no object as the cluster opened. */
     final Set<Long> lost = new HashSet<>();
 
-    FoundingCheck(World world, ShadowShards shadows, ClusterMap map) {
+    FoundingCheck(World world, ShadowShards first, ShadowShards shadows, ClusterMap map) {
+        this.first = first;
         this.world = world;
         this.shadows = shadows;
         this.map = map;
@@ -50,6 +53,7 @@ final class FoundingCheck implements ShardObserver {
         if (!shard.hasEnteredFoundingOf(map.cluster()) || !entered.add(id)) return;
         for (long ref : shard.objects()) {
             givenImages.put(ref, image(ref));
+            if (shard.origin(ref) != Refs.NULL) givenOrigins.put(ref, shard.origin(ref));
             if (shard.hasUndecidedWrites(ref) && typeOf(image(ref)) != ObjectLayout.CELL) givenLocked.add(ref);
         }
         for (long ref : shard.undeliveredObjects()) givenPosts.add(ref);
@@ -84,6 +88,7 @@ final class FoundingCheck implements ShardObserver {
             else if (shard.hasTransitPins()) fail("a move or a transaction has left a pin", entry.id());
         }
         givenImages.forEach((ref, image) -> checkGiven(ref, image, findings));
+        givenOrigins.forEach(this::checkMigrant);
         Set<String> dangling = new TreeSet<>();
         for (long ref : shadows.objects()) checkKept(ref, dangling);
         for (long ref : shadows.pins()) if (!shadows.contains(ref) && ancestry.isFromBeforeALoss(ref)) lost.add(ref);
@@ -109,6 +114,8 @@ final class FoundingCheck implements ShardObserver {
         } else if (type == ObjectLayout.FORWARDER) {
             if (!isKept) world.count("founding: a forwarder led nowhere");
             if (!isKept && leadsToAnObject(given)) fail("an object that had moved was lost", Refs.format(ref));
+        } else if (isKept && typeOf(image(ref)) == ObjectLayout.FORWARDER && hadMovedOn(ref)) {
+            world.count("founding: an id is relinked past an older state");
         } else if (!isKept) {
             fail("a given object was lost", Refs.format(ref));
         } else if (givenLocked.contains(ref)) {
@@ -119,6 +126,28 @@ final class FoundingCheck implements ShardObserver {
         } else if (type <= ObjectLayout.MAX_USER_TYPE && !Arrays.equals(given, image(ref))) {
             fail("a given object was changed", Refs.format(ref));
         }
+    }
+
+    /** T7: its shard has gone back to before a move that the first cluster did commit, and the id now leads to that move's copy. */
+    private boolean hadMovedOn(long id) {
+        return ancestry.mayHaveLostWrites(Refs.shard(id))
+                && Objects.equals(givenOrigins.get(shadows.edges(id)[0]), id)
+                && (!first.contains(id) || first.typeAt(id) == ObjectLayout.FORWARDER);
+    }
+
+    private void checkMigrant(long copy, long id) {
+        if (!ancestry.isEmptied(Refs.shard(id)) || ancestry.mayHaveLostWrites(Refs.shard(copy))) return;
+        if (shadows.contains(id) && shadows.edges(id)[0] == copy) {
+            world.count("founding: an id is relinked");
+            if (!hadMovedOn(id)) fail("the copy of a move that was called off is used", Refs.format(id));
+        } else if (givenOrigins.values().stream().noneMatch(other -> isLaterInSlot(other, id))
+                && givenImages.keySet().stream().noneMatch(other -> isLaterInSlot(other, id))) {
+            fail("an object was lost with its birthplace", Refs.format(id));
+        }
+    }
+
+    private static boolean isLaterInSlot(long later, long earlier) {
+        return (later ^ earlier) >>> Refs.GENERATION_BITS == 0 && later > earlier;
     }
 
     private boolean leadsToAnObject(byte[] forwarder) {

@@ -92,9 +92,12 @@ public final class FoundingScene {
         var net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
         try (ShadowShards shadows = former.successor();
                 Cluster cluster = start(net, shadows, remains)) {
-            var check = new FoundingCheck(world, shadows, remains.plan().map());
+            var check = new FoundingCheck(
+                    world, firstShadows, shadows, remains.plan().map());
             var faults = new FoundingFaults(world, net, random.split(), cluster, latencyNs);
-            FoundingPhase phase = isInterrupted ? FoundingPhase.values()[random.nextInt(4)] : FoundingPhase.OPEN;
+            FoundingPhase phase = isInterrupted
+                    ? FoundingPhase.values()[random.nextInt(FoundingPhase.OPEN.ordinal())]
+                    : FoundingPhase.OPEN;
             FoundingPhase last = isInterrupted && random.chance(50) ? null : phase;
             BooleanSupplier isOpen = () ->
                     cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
@@ -166,10 +169,12 @@ public final class FoundingScene {
         Ancestry ancestry = cluster.map().ancestry();
         if (ancestry.era() == 0) program.checkTransactionsAreWhole();
         program.readAll();
-        // With no loss, what the first cluster made later is nothing to this one, as after a restore. Nor is what it
-        // made once the run
-        // had salvaged it: that was a third cluster, and no two ever meet.
-        program.allocate(ref -> ancestry.hasLoss() && Refs.era(ref) == 0 && firstShadows.hasEverHad(ref));
+        // H2, H9. What the first cluster made once the run had salvaged it is left out: that was a third cluster, whose
+        // own
+        // founding passed over at least so many generations.
+        boolean repeatsNone = ancestry.hasLoss() || cluster.map().protocol() >= 10;
+        program.allocate(
+                ref -> repeatsNone && Refs.generation(ref) < Character.MAX_VALUE && firstShadows.hasEverHad(ref));
         program.fillLostSlots();
         program.close();
         for (long endNs = world.nowNs() + PATIENCE_NS;

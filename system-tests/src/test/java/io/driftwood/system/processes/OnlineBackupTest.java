@@ -25,6 +25,7 @@ import io.driftwood.system.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -159,6 +160,22 @@ class OnlineBackupTest extends ClusterCase {
         assertRefused("manifest is damaged");
         Files.delete(directory().resolve("monday/manifest"));
         assertRefused("partial");
+    }
+
+    @Test
+    void anOpenOneHasNoLeasesThatCouldEndWhileItIsRead() throws InterruptedException {
+        start(plan(3)).awaitSettled(PATIENCE);
+        try (Scope scope = connect().scope()) {
+            Ref jobs = scope.openChannel(Place.anywhere(), 10);
+            scope.setRoot("jobs", jobs);
+            for (int i = 0; i < 10; i++) scope.send(jobs, new byte[1]);
+            assertEquals(7, scope.lease(jobs, 7, Duration.ofHours(1), PATIENCE).size());
+            driftwood().succeeds("backup --dir cluster --to monday");
+        }
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("monday"));
+                Scope scope = backup.heap().scope()) {
+            assertEquals(10, scope.getLong(requireNonNull(scope.getRoot("jobs")), 0));
+        }
     }
 
     record Port(String name, long berths, List<String> cranes) {}

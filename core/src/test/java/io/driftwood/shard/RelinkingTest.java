@@ -1,0 +1,183 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.Ancestry;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.FoundingPhase;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.VersionRange;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.ProbeAckMessage;
+import io.driftwood.wire.message.RelinkMessage;
+import io.driftwood.wire.message.StepMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** T7: a salvage finds an object that has migrated from a shard which has lost writes. */
+class RelinkingTest {
+    private static final int[] NONE = {};
+    private static final int[] THIS = {Rig.SHARD};
+    private static final int[] OTHER = {Rig.OTHER_SHARD};
+
+    private final Rig rig = new Rig(64 << 20);
+    private int step;
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void onlyACopyWhoseMoveIsProvenIsOffered() {
+        upgrade();
+        long committed = arrive(1);
+        rig.setRef(arrive(2), 0, committed);
+        long written = arrive(2);
+        arrive(3);
+        arrive(4);
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        send(new MoveMessage(Rig.OTHER_SHARD, 3, Move.Stage.DROP, 0));
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(remote(1), committed, remote(2), written), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    void aCopyThatItsBirthplaceHasRefusedIsNotOfferedByALaterSalvage() {
+        upgrade();
+        long stale = arrive(1);
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        salvage(THIS, NONE);
+        assertEquals(Map.of(), offers(FoundingPhase.RELINK));
+        assertEquals(Map.of(remote(1), stale), offers(FoundingPhase.RELINK_OLDER));
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    @KnownBug("salvage-loses-unproven-migrant")
+    void oneThatMigratedBeforeTheUpgradeIsOffered() {
+        long copy = arrive(1);
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        upgrade();
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(remote(1), copy), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    void anEmptiedShardGivesASlotToTheLatestIdThatHadIt() {
+        upgrade();
+        salvage(NONE, THIS);
+        offers(FoundingPhase.RELINK);
+        long garbage = Refs.of(Rig.SHARD, 5000, 3);
+        long live = Refs.of(Rig.SHARD, 5000, 4);
+        assertTrue(relinks(garbage, remote(1)));
+        assertTrue(relinks(live, remote(2)));
+        assertFalse(relinks(garbage, remote(1)));
+        assertArrayEquals(new long[] {remote(2)}, rig.follower.edges(live));
+    }
+
+    @Test
+    void aShardThatHasGoneBackGivesUpItsOldStateOfTheObjectButNoOtherObject() {
+        upgrade();
+        long moved = rig.allocate();
+        long other = rig.allocate();
+        salvage(THIS, NONE);
+        offers(FoundingPhase.RELINK);
+        assertTrue(relinks(moved, remote(1)));
+        assertFalse(relinks(other + 1, remote(2)));
+        assertTrue(rig.follower.contains(other));
+        offers(FoundingPhase.RELINK_OLDER);
+        assertFalse(relinks(moved, remote(3)), "a shard that has lost writes may have a copy that had moved on");
+        assertArrayEquals(new long[] {remote(1)}, rig.follower.edges(moved));
+    }
+
+    @Test
+    void aShardThatHasLostNothingBringsNoGarbageBack() {
+        upgrade();
+        salvage(OTHER, NONE);
+        offers(FoundingPhase.RELINK);
+        assertFalse(relinks(Refs.of(Rig.SHARD, 5, 1), remote(1)));
+    }
+
+    private static long remote(int slot) {
+        return Refs.of(Rig.OTHER_SHARD, slot, 1);
+    }
+
+    private void changeMap(UnaryOperator<ClusterMap> change) {
+        ClusterMap map = rig.context.routes().map();
+        rig.context.routes().update(change.apply(map).withVersion(map.version() + 1));
+        rig.failOver();
+        rig.settle();
+    }
+
+    private void upgrade() {
+        changeMap(map -> map.withProtocol(VersionRange.SPOKEN.newest()));
+    }
+
+    private void salvage(int[] older, int[] emptied) {
+        changeMap(map -> map.withAncestry(new Ancestry(map.ancestry().era() + 1, 0, 0, true, older, emptied)));
+        offers(FoundingPhase.DROP);
+        offers(FoundingPhase.SETTLE);
+    }
+
+    /** Returns the copy of the object whose slot is the move's number. */
+    private long arrive(int move) {
+        Writer body = new Writer();
+        new MoveMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, 0).write(body);
+        rig.fromOtherShard(
+                MessageType.MOVE,
+                body.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Refs.NULL).i64(remote(move)));
+        return MoveAckMessage.read(sent(MessageType.MOVE_ACK).getLast()).copy();
+    }
+
+    /** Takes the next step, and refuses whatever is offered in it. Returns the copies, by their ids. */
+    private Map<Long, Long> offers(FoundingPhase phase) {
+        Map<Long, Long> offered = new TreeMap<>();
+        step++;
+        send(new StepMessage(step, phase));
+        send(new StepMessage(step, phase));
+        for (Reader frame : sent(MessageType.RELINK)) {
+            RelinkMessage found = RelinkMessage.read(frame);
+            for (int i = 0; i < found.ids().length; i++) offered.put(found.ids()[i], found.copies()[i]);
+            send(new ProbeAckMessage(Rig.OTHER_SHARD, found.token(), found.ids()));
+        }
+        send(new StepMessage(step, phase));
+        assertEquals(1, sent(MessageType.STEP_DONE).size());
+        return offered;
+    }
+
+    private boolean relinks(long id, long copy) {
+        send(new RelinkMessage(Rig.OTHER_SHARD, step, 1, new long[] {id}, new long[] {copy}));
+        return ProbeAckMessage.read(sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
+    }
+
+    private void send(MessageBody message) {
+        Writer body = new Writer();
+        message.write(body);
+        rig.fromOtherShard(message.type(), body);
+    }
+
+    private List<Reader> sent(MessageType type) {
+        List<Reader> bodies = new ArrayList<>();
+        while (!rig.otherShard.frames.isEmpty()) {
+            Reader frame = Reader.of(rig.otherShard.frames.remove());
+            if (MessageType.read(frame) == type) bodies.add(frame);
+            frame.u16();
+        }
+        return bodies;
+    }
+}
