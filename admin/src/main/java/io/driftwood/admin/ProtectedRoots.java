@@ -51,15 +51,21 @@ public final class ProtectedRoots {
 
     /** @param target null for all */
     public String discard(String name, long target) throws InterruptedException {
-        int count = targetsOf(ask(RootCommand.LIST), name, target).size();
-        ask(RootCommand.discard(name, target));
-        return "Discarded " + Units.count(count, "former target") + " of '" + name + "'.";
+        List<Change> changes = changesOf(ask(RootCommand.LIST), name, target);
+        if (operator.status().protocol() >= 10) {
+            long latestMs = changes.stream().mapToLong(Change::atMs).max().orElseThrow();
+            ask(RootCommand.discardUntil(name, target, latestMs));
+        } else {
+            for (Change change : changes) ask(RootCommand.discard(name, change.former()));
+        }
+        return "Discarded " + Units.count(changes.size(), "former target") + " of '" + name + "'.";
     }
 
     /** @param target null for the only one */
     public String putBack(String name, long target) throws InterruptedException {
         RootsStatus status = ask(RootCommand.LIST);
-        List<Long> targets = targetsOf(status, name, target);
+        List<Long> targets =
+                changesOf(status, name, target).stream().map(Change::former).toList();
         if (targets.size() > 1)
             throw new CommandException("'" + name + "' has " + targets.size()
                     + " former targets. Say which, by the reference that `driftwood roots` shows");
@@ -83,11 +89,10 @@ public final class ProtectedRoots {
         return status.protections().stream().anyMatch(each -> each.name().equals(name));
     }
 
-    private static List<Long> targetsOf(RootsStatus status, String name, long only) {
-        List<Long> targets = status.kept().stream()
+    private static List<Change> changesOf(RootsStatus status, String name, long only) {
+        List<Change> targets = status.kept().stream()
                 .map(Kept::change)
                 .filter(change -> change.name().equals(name) && (only == Refs.NULL || change.former() == only))
-                .map(Change::former)
                 .toList();
         if (targets.isEmpty())
             throw new CommandException((only == Refs.NULL ? "nothing is" : Refs.format(only) + " is not")

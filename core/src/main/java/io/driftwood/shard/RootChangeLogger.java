@@ -59,7 +59,7 @@ final class RootChangeLogger {
             case PROTECT ->
                 command.number() == 0 ? "stopped protecting" : "protected, for " + command.number() + " ms,";
             case ISSUE_TICKET -> "asked to put back " + target + " under";
-            case DISCARD -> "discarded " + target + " of";
+            case DISCARD, DISCARD_UNTIL -> "discarded " + target + " of";
         };
         log.accept("An operator has " + what + " the root " + quoted(command.name()));
     }

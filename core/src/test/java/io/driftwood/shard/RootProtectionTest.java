@@ -212,4 +212,17 @@ class RootProtectionTest {
                         "Program 7" + words + Refs.format(object(98))),
                 lines);
     }
+
+    @Test
+    void aRepeatedDiscardLeavesWhatHasBeenKeptSince() {
+        set("root", object(1));
+        RootCommand discard = RootCommand.discardUntil(
+                "root", Refs.NULL, status().kept().getFirst().change().atMs());
+        command(discard);
+        pass(1);
+        set("root", object(2));
+        command(discard);
+        assertEquals(List.of(object(1)), kept());
+        assertEquals(List.of(), refusals);
+    }
 }

@@ -18,7 +18,9 @@ public record RootCommand(Kind kind, String name, long target, long number) {
         /** Issues a ticket for the former target, with that number, by which a program can put it back. */
         ISSUE_TICKET(2),
         /** Lets go of the former target, or for null of all the root's. */
-        DISCARD(3);
+        DISCARD(3),
+        /** The same for those that the root had lost by that time, so that a repeat does no more. From protocol version 10. */
+        DISCARD_UNTIL(4);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 
@@ -44,6 +46,10 @@ public record RootCommand(Kind kind, String name, long target, long number) {
 
     public static RootCommand discard(String name, long target) {
         return new RootCommand(Kind.DISCARD, name, target, 0);
+    }
+
+    public static RootCommand discardUntil(String name, long target, long clockMs) {
+        return new RootCommand(Kind.DISCARD_UNTIL, name, target, clockMs);
     }
 
     /** As one argument of a command, since a name may have spaces. */

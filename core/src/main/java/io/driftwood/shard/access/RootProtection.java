@@ -102,7 +102,7 @@ public final class RootProtection {
             case PROTECT -> protect(command.name(), command.number());
             case ISSUE_TICKET ->
                 pins.add(new Pins.Ticket(command.number(), command.target(), clockMs + TICKET_LIFE_MS, Pins.NO_TOKEN));
-            case DISCARD -> toDiscard(command).forEach(this::letGo);
+            case DISCARD, DISCARD_UNTIL -> toDiscard(command).forEach(this::letGo);
         }
     }
 
@@ -120,6 +120,8 @@ public final class RootProtection {
     private List<Kept> toDiscard(RootCommand command) {
         return former.of(command.name()).stream()
                 .filter(kept -> command.target() == Refs.NULL || kept.change().former() == command.target())
+                .filter(kept -> command.kind() == RootCommand.Kind.DISCARD
+                        || kept.change().atMs() <= command.number())
                 .toList();
     }
 
@@ -128,7 +130,7 @@ public final class RootProtection {
             case LIST -> true;
             case PROTECT -> keepMsByName.getOrDefault(command.name(), 0L) == command.number();
             case ISSUE_TICKET -> pins.ticket(command.number()) != null;
-            case DISCARD -> toDiscard(command).isEmpty();
+            case DISCARD, DISCARD_UNTIL -> toDiscard(command).isEmpty();
         };
     }
 
