@@ -67,6 +67,11 @@ final class FoundingCheck implements ShardObserver {
         if (entered.contains(Refs.shard(ref))) world.fail("the collector runs during a founding", Refs.format(ref));
     }
 
+    /** H9. The others are the open bug restore-repeats-busy-ids. */
+    boolean hasSkippedGenerations(int shard) {
+        return map.protocol() >= 10 && entered.contains(shard);
+    }
+
     private byte[] image(long ref) {
         Writer out = new Writer();
         Objects.requireNonNull(shadows.shard(Refs.shard(ref))).copyImage(ref, out);

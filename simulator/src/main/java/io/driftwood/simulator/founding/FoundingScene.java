@@ -172,9 +172,9 @@ public final class FoundingScene {
         // H2, H9. What the first cluster made once the run had salvaged it is left out: that was a third cluster, whose
         // own
         // founding passed over at least so many generations.
-        boolean repeatsNone = ancestry.hasLoss() || cluster.map().protocol() >= 10;
-        program.allocate(
-                ref -> repeatsNone && Refs.generation(ref) < Character.MAX_VALUE && firstShadows.hasEverHad(ref));
+        program.allocate(ref -> (ancestry.hasLoss() || check.hasSkippedGenerations(Refs.shard(ref)))
+                && Refs.generation(ref) < Character.MAX_VALUE
+                && firstShadows.hasEverHad(ref));
         program.fillLostSlots();
         program.close();
         for (long endNs = world.nowNs() + PATIENCE_NS;
