@@ -11,8 +11,10 @@ import io.driftwood.wire.Reader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ final class BackupAttempt {
     private final BackupRun.Nodes nodes;
     private final BackupRun.Destination destination;
     private final long holdMs;
+    /** How many attempts have failed while copying from each address. All of a backup's attempts share it. */
+    private final Map<String, Integer> failedCopies;
+
     private final long token;
     private final List<Part> parts = new ArrayList<>();
     private String name = "";
@@ -57,7 +62,13 @@ final class BackupAttempt {
     private boolean wasTooSlow;
     private boolean isOver;
 
-    BackupAttempt(Loop loop, BackupRun.Nodes nodes, BackupRun.Destination destination, long holdMs) {
+    BackupAttempt(
+            Loop loop,
+            BackupRun.Nodes nodes,
+            BackupRun.Destination destination,
+            long holdMs,
+            Map<String, Integer> failedCopies) {
+        this.failedCopies = failedCopies;
         this.loop = loop;
         this.nodes = nodes;
         this.destination = destination;
@@ -97,16 +108,21 @@ final class BackupAttempt {
                     .filter(each -> each.id() == shard && each.leader() != 0)
                     .findFirst()
                     .orElseThrow(() -> new BackupException("shard " + shard + " has no leader"));
-            // The follower after the leader, so that each node of a trio is copied from once.
-            int source = group.members().stream()
-                    .filter(member ->
-                            member.state() == ClusterStatus.MemberState.FOLLOWER && !map.isSlow(member.node()))
-                    .map(ClusterStatus.Member::node)
-                    .min(Comparator.comparingLong(node -> Integer.toUnsignedLong(node - group.leader())))
-                    .orElse(group.leader());
-            parts.add(new Part(shard, addressOf(group.leader()), addressOf(source)));
+            parts.add(new Part(shard, addressOf(group.leader()), sourceOf(group)));
         }
         destination.begin(status.bytes());
+    }
+
+    /** The follower after the leader, so that each node of a trio is copied from once; unless another has failed less often. */
+    private String sourceOf(ClusterStatus.Group group) {
+        Stream<Integer> followers = group.members().stream()
+                .filter(member -> member.state() == ClusterStatus.MemberState.FOLLOWER && !map.isSlow(member.node()))
+                .map(ClusterStatus.Member::node)
+                .sorted(Comparator.comparingLong(node -> Integer.toUnsignedLong(node - group.leader())));
+        return Stream.concat(followers, Stream.of(group.leader()))
+                .map(this::addressOf)
+                .min(Comparator.comparingInt(address -> failedCopies.getOrDefault(address, 0)))
+                .orElseThrow();
     }
 
     private String addressOf(int node) {
@@ -152,7 +168,9 @@ final class BackupAttempt {
         var _ = ask(part.source, new BackupStep(part.shard, Kind.READ, token, part.index, part.term, part.chunks))
                 .thenAccept(answer -> take(part, answer))
                 .whenComplete((_, failure) -> {
-                    if (failure != null) part.copied.completeExceptionally(failure);
+                    if (failure == null || isOver) return;
+                    failedCopies.merge(part.source, 1, Integer::sum);
+                    part.copied.completeExceptionally(failure);
                 });
         return part.copied;
     }

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.AdminCommand;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class BackupRun {
     private final Loop loop;
     private final Nodes nodes;
     private final Destination destination;
+    private final Map<String, Integer> failedCopies = new HashMap<>();
     private long holdMs = FIRST_HOLD_MS;
 
     private BackupRun(Loop loop, Nodes nodes, Destination destination) {
@@ -53,7 +56,7 @@ public final class BackupRun {
     }
 
     private CompletableFuture<Manifest> attempt(int left) {
-        var attempt = new BackupAttempt(loop, nodes, destination, holdMs);
+        var attempt = new BackupAttempt(loop, nodes, destination, holdMs, failedCopies);
         return attempt.run()
                 .thenCompose(manifest -> attempt.end().thenApply(_ -> manifest))
                 .exceptionallyCompose(

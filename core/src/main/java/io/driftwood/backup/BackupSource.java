@@ -8,6 +8,7 @@ import io.driftwood.raft.CutCopy;
 import io.driftwood.raft.Replication;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.storage.CheckpointReader;
+import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -39,10 +40,12 @@ public final class BackupSource {
     }
 
     private final Replication replication;
+    private final Storage storage;
     private final Loop loop;
     private final Map<Integer, Reading> byShard = new HashMap<>();
 
-    public BackupSource(Replication replication, Loop loop) {
+    public BackupSource(Replication replication, Storage storage, Loop loop) {
+        this.storage = storage;
         this.replication = replication;
         this.loop = loop;
     }
@@ -106,6 +109,11 @@ public final class BackupSource {
         Reading reading = byShard.get(step.shard());
         if (reading == null || reading.token != step.token()) {
             request.refuse("it has restarted, or has given the backup up");
+            return;
+        }
+        // S6: the member would try its disk again for ever.
+        if (storage.trouble() != null) {
+            request.refuse("it " + storage.trouble());
             return;
         }
         reading.askedNs = loop.nanoTime();

@@ -77,7 +77,7 @@ final class HostedGroups {
                         ? new DirectoryMember(group, Objects.requireNonNull(directory))
                         : new Shard(group, context),
                 settings.replication());
-        backups = new BackupSource(replication, self.loop());
+        backups = new BackupSource(replication, self.storage(), self.loop());
         replication.awaitWitnesses(group -> group != Refs.DIRECTORY); // Until the coordinator answers.
         for (GroupLog stored : self.storage().groups()) {
             // Another of the node's logs has a later copy.

@@ -195,14 +195,12 @@ final class Checkpointer {
                 && cuts.wants(index);
     }
 
-    /** It takes the place of any that is under way, and can't wait for its turn. */
+    /** It takes the place of any that is under way, and can't wait for its turn: all of a backup's cuts come at once. */
     void takeCut(StateMachine machine, long appliedIndex) {
         CutListener listener = Objects.requireNonNull(cuts);
         if (writer != null) abandon();
         listener.begun(appliedIndex);
-        DiskBudget budget = context.storage().budget();
-        if (budget.mayBeginCheckpoint(nextBytes(machine))
-                && (!budget.isTight() || context.checkpoints().claim(this))) begin(machine, appliedIndex, false);
+        if (context.storage().budget().mayBeginCheckpoint(nextBytes(machine))) begin(machine, appliedIndex, false);
         else listener.ended(null);
     }
 

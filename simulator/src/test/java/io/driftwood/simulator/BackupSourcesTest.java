@@ -1,0 +1,82 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.backup.BackupRun;
+import io.driftwood.backup.Manifest;
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.platform.Link;
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.storage.Disk;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A backup is made while every shard has a leader, whatever else is wrong with the disks. */
+class BackupSourcesTest extends ThreeNodeCase implements BackupRun.Destination {
+    private final SeededRandom random = new SeededRandom(2);
+    private final Driftwood heap = connectOnceAtRest();
+    private long copiedBytes;
+
+    BackupSourcesTest() {
+        super(Tuning.PRODUCTION.withMemory(43 << 20).withDisk(129 << 20), MS);
+        shadows.compareSeldom();
+    }
+
+    @Test
+    void oneDiskFails() {
+        cluster.machines().getLast().disk().setFailing(true);
+        assertBackedUp();
+    }
+
+    @Test
+    void oneDiskHangs() {
+        cluster.machines().getLast().disk().setHung(Set.of(Disk.IoQueue.values()));
+        assertBackedUp();
+    }
+
+    @Test
+    void aNodeThatIsHalfFullIsTheSourceOfTwoShards() {
+        AsyncScope scope = heap.scope().async();
+        for (int i = 0; i < 21; i++)
+            await(scope.allocate(
+                    Place.onShard(1 + i % 3),
+                    Draft.of().longs(random.longs(1 << 17).toArray())));
+        cluster.machines().getLast().crash(false);
+        world.runFor(5 * SECOND);
+        assertBackedUp();
+    }
+
+    private void assertBackedUp() {
+        SimulatedProcess process = net.addHost("backup", Link.Role.OPERATOR).start(random.split());
+        var embedded = Operator.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        BackupRun.Nodes nodes = (address, command, words) -> address == null
+                ? embedded.operator().askAsync(command, words)
+                : embedded.operator().askNodeAsync(address, command, words);
+        Manifest manifest = await(BackupRun.start(process, nodes, this));
+        assertEquals(cluster.openShards().length, manifest.shards().size());
+        assertEquals(manifest.bytes(), copiedBytes);
+    }
+
+    @Override
+    public void begin(long expectedBytes) {
+        copiedBytes = 0;
+    }
+
+    @Override
+    public void append(int shard, byte[] bytes) {
+        copiedBytes += bytes.length;
+    }
+
+    @Override
+    public void retrying(String why) {}
+}
