@@ -266,7 +266,9 @@ class GoneForGoodTest {
     void noGroupIsCalledSafeUnlessASurvivorHasAllThatWasCommitted() {
         int safe = 0;
         int lost = 0;
-        for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+        // Few seeds lose an entry, and any change to a log changes which. So it goes on until it has judged enough of
+        // those.
+        for (int seed = 0; seed < Integer.getInteger("seeds", 40) || (lost <= 10 && seed < 200); seed++) {
             try (TestCluster cluster = new TestCluster(seed)) {
                 List<String> partners = stir(cluster);
                 Map<Integer, Long> committed = new HashMap<>();
