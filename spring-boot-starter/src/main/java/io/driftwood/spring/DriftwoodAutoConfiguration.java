@@ -9,11 +9,11 @@ import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
-import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
@@ -24,18 +24,21 @@ import org.springframework.core.env.Environment;
 public final class DriftwoodAutoConfiguration {
     /** A test that has asked for a cluster of its own must never reach the real one. This runs before any bean is made. */
     @Bean
-    @ConditionalOnBooleanProperty("driftwood.embedded.enabled")
+    @Conditional(OnEmbeddedCluster.class)
     static BeanFactoryPostProcessor driftwoodEmbeddedGuard() {
-        return beans -> {
-            for (Class<?> type : List.of(Options.class, Driftwood.class)) {
-                for (String name : beans.getBeanNamesForType(type, true, false)) {
-                    if (!isOurs(beans, name))
-                        throw new IllegalStateException(
-                                "driftwood.embedded.enabled is set, but the bean '" + name
-                                        + "' says where to connect. Leave that bean out, with a profile or a condition on that property");
-                }
+        return DriftwoodAutoConfiguration::refuseOtherClusters;
+    }
+
+    private static void refuseOtherClusters(ConfigurableListableBeanFactory beans) {
+        for (Class<?> type : List.of(Options.class, Driftwood.class)) {
+            for (String name : beans.getBeanNamesForType(type, true, false)) {
+                if (!isOurs(beans, name))
+                    throw new IllegalStateException(
+                            "driftwood.embedded.enabled is set, but the bean '" + name
+                                    + "' says where to connect. Leave that bean out, with a profile or a condition on that property");
             }
-        };
+        }
+        if (beans.getParentBeanFactory() instanceof ConfigurableListableBeanFactory parent) refuseOtherClusters(parent);
     }
 
     private static boolean isOurs(ConfigurableListableBeanFactory beans, String name) {
@@ -43,7 +46,11 @@ public final class DriftwoodAutoConfiguration {
                 ? beans.getBeanDefinition(name).getFactoryBeanName()
                 : null;
         Class<?> type = maker == null ? null : beans.getType(maker, false);
-        return type != null && type.getNestHost() == DriftwoodAutoConfiguration.class;
+        // A parent context may have been started without the property, and then even our beans lead to the real
+        // cluster.
+        return type != null
+                && type.getNestHost() == DriftwoodAutoConfiguration.class
+                && beans.containsLocalBean("driftwoodEmbeddedGuard");
     }
 
     @Bean
@@ -73,7 +80,7 @@ public final class DriftwoodAutoConfiguration {
 
     /** It has to be asked for: a service that fell back on it would lose everything at its next restart. */
     @Configuration(proxyBeanMethods = false)
-    @ConditionalOnBooleanProperty("driftwood.embedded.enabled")
+    @Conditional(OnEmbeddedCluster.class)
     @ConditionalOnClass(EmbeddedCluster.class)
     static final class InThisJvm {
         @Bean
