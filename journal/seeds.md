@@ -24,4 +24,4 @@ A command used to go to a seed along with the first request for a map. With seve
 
 ## Left
 
-If the only seed that answers in time is a stray one, it wins. Only credentials rule that out, since a program is not told its cluster's name.
+A stray seed that answered alone used to win: see [stray-seed-takes-writes](bugs/stray-seed-takes-writes.md). It still can if the seeds are not written as the nodes advertise themselves. Only credentials rule that out, since a program is not told its cluster's name.

@@ -10,6 +10,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -148,6 +149,31 @@ class SeedsTest {
                 Operator.connect(Options.seeds(refuser, cluster.node(1).address()))) {
             assertThrows(BadArgumentException.class, () -> operator.nodeStatus(refuser));
             assertEquals(cluster.status().cluster(), operator.status().cluster());
+        }
+    }
+
+    @Test
+    void aStraySeedThatAnswersAloneIsNotJoined() throws IOException {
+        try (EmbeddedCluster other = EmbeddedCluster.start()) {
+            assertNotJoined(other.node(1).address());
+        }
+    }
+
+    @Test
+    @KnownBug("stray-seed-behind-a-name")
+    void norIsOneThatIsKnownByAnotherNameThanItsOwn() throws IOException {
+        try (EmbeddedCluster other = EmbeddedCluster.start()) {
+            assertNotJoined(other.node(1).address().replace("127.0.0.1", "localhost"));
+        }
+    }
+
+    private void assertNotJoined(String stray) throws IOException {
+        Options options = Options.seeds(saying(new byte[0]), DEAD, stray).connectTimeout(Duration.ofSeconds(5));
+        var refusal = assertThrows(
+                RefusedException.class, () -> Driftwood.connect(options).close());
+        assertTrue(String.valueOf(refusal.getMessage()).contains("may be of another cluster"), refusal.getMessage());
+        try (Operator operator = Operator.connect(options.deadline(Duration.ofSeconds(2)))) {
+            assertThrows(RefusedException.class, operator::status);
         }
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Several are asked for their map at once.
  *   <li>The cluster that most of them give is chosen, as soon as those that have yet to answer could not draw level.
  *   <li>Those are waited for only briefly. A seed that has refused the client, or hung up, is not waited for.
+ *   <li>A cluster is never chosen while most seeds are silent and are not its nodes. It may be a stray seed's.
  *   <li>A tie chooses nothing, since a guess might put data in the wrong cluster.
  *   <li>The client gives up early only if no seed is left to wait for, and there is a tie, or most have refused it.
  * </ol>
@@ -166,11 +167,32 @@ public final class Seeds {
                 .toList();
         int lead = votesOf(ranked, 0, votes) - votesOf(ranked, 1, votes);
         long awaited = count(Awaited.class);
+        if (lead > 0 && !doubtAbout(ranked.get(0)).isEmpty()) return;
         if (lead > 0 && (lead > awaited || hasWaited(lead == awaited ? PATIENCE_FOR_A_TIE_NS : PATIENCE_FOR_A_WIN_NS)))
             adopt(ranked.get(0));
         else if (awaited > 0 || answers.size() < addresses.size()) return;
         else if (!ranked.isEmpty()) giveUp.accept(CallFailure.badArgument(tie()));
         else if (2 * count(Refusal.class) > addresses.size()) giveUp.accept(CallFailure.badArgument(obstacles()));
+    }
+
+    /** Why that may not be the cluster that was meant, or empty. A map that lists no seed that gave it uses other names, and shows nothing. */
+    private String doubtAbout(long offered) {
+        for (String seed : addresses) {
+            if (!(answers.get(seed) instanceof Offer offer)
+                    || offer.map.cluster() != offered
+                    || offer.map.nodeAt(seed) == null) continue;
+            List<String> strangers = addresses.stream()
+                    .filter(other -> isSilent(other) && offer.map.nodeAt(other) == null)
+                    .toList();
+            if (2 * strangers.size() > addresses.size())
+                return seed + " answers, but may be of another cluster, since that has no node at "
+                        + String.join(" or ", strangers) + ". If those are gone for good, take them out of the seeds";
+        }
+        return "";
+    }
+
+    private boolean isSilent(String seed) {
+        return !(answers.get(seed) instanceof Offer || answers.get(seed) instanceof Refusal);
     }
 
     private static int votesOf(List<Long> ranked, int place, Map<Long, Integer> votes) {
@@ -221,7 +243,11 @@ public final class Seeds {
     /** What is known of why they have given no cluster, to end a sentence that says so. It is empty if nothing is. */
     public String whyNone() {
         if (cluster != 0) return "";
-        String known = firstOfferNs != null ? tie() : obstacles();
+        String known = answers.values().stream()
+                .map(answer -> answer instanceof Offer offer ? doubtAbout(offer.map.cluster()) : "")
+                .filter(doubt -> !doubt.isEmpty())
+                .findFirst()
+                .orElse(firstOfferNs != null ? tie() : obstacles());
         return known.isEmpty() ? "" : " (" + known + ")";
     }
 

@@ -1,0 +1,13 @@
+# stray-seed-behind-a-name: a stray seed can still win if the seeds are not the nodes' own addresses
+
+**Status.** Open.
+
+**Found by** working out what the fix of [stray-seed-takes-writes](stray-seed-takes-writes.md) misses.
+
+**How it shows.** A program's seeds are names or proxies that the nodes do not advertise. One leads to another cluster, without credentials or with the same, and the rest are silent for a second. The program joins that cluster. The same holds if just half of the seeds are stray.
+
+**Cause.** The map then lists no seed, so it can't show that the silent ones are strangers.
+
+**What is left to try.** Compare resolved addresses, which would cover names. Proxies need the program to be told its cluster's name.
+
+**Test.** `SeedsTest.norIsOneThatIsKnownByAnotherNameThanItsOwn`.

@@ -1,0 +1,15 @@
+# stray-seed-takes-writes: a program joined another cluster, which confirmed its writes
+
+**Status.** Fixed, but for [stray-seed-behind-a-name](stray-seed-behind-a-name.md).
+
+**Found by** an independent check.
+
+**How it showed.** A program's three seeds were paused for 4 s as it connected. A fourth address had become another cluster's, and answered alone.
+
+**Cause.** Silent seeds were waited for only for a second, and then did not count.
+
+**Fix.** An offer has its cluster's map. If most seeds are silent and are not in that map, the client goes on asking, and at its timeout says why it joined nothing. Commands choose in the same way. To join after a long wait was considered, since it would keep lists of retired seeds working. But a client can't tell those from a cluster that is down, so a longer outage would still have misplaced writes.
+
+**Test.** `SeedsTest.aStraySeedThatAnswersAloneIsNotJoined`.
+
+**Cost.** A program or a command is refused if more than half of its seeds have been forgotten by its cluster. The error names them.
