@@ -25,11 +25,11 @@ public record ObjectImage(byte[] image) {
                 && component.bytesField() < ObjectLayout.blobs(header());
     }
 
-    long ref(int field) {
+    public long ref(int field) {
         return field == Component.NONE ? Refs.NULL : Bytes.i64(image, ObjectLayout.refOffset(field));
     }
 
-    long number(int field) {
+    public long number(int field) {
         return Bytes.i64(image, ObjectLayout.longOffset(header(), field));
     }
 
@@ -43,10 +43,17 @@ public record ObjectImage(byte[] image) {
     Object contents(Component component) {
         byte[] bytes = bytes(component.bytesField());
         try {
-            return component.valueOf(bytes);
+            Object value = component.valueOf(bytes);
+            return component.type().matches("(\\w+<)*Character>*") ? asCharacters(value) : value;
         } catch (RuntimeException notOfItsType) {
             return bytes;
         }
+    }
+
+    /** They are stored as numbers. */
+    private static @Nullable Object asCharacters(@Nullable Object plain) {
+        if (plain instanceof List<?> list) return each(list.size(), i -> asCharacters(list.get(i)));
+        return plain instanceof Long code ? (Object) (char) code.intValue() : plain;
     }
 
     /** All of it, as the maps, lists and plain values that JSON is written from. */

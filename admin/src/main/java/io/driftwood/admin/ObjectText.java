@@ -115,10 +115,9 @@ public final class ObjectText {
 
     private static String contents(Component component, ObjectImage object) {
         int field = component.bytesField();
-        byte[] image = object.image();
         Object value = object.contents(component);
-        if (value instanceof byte[]) return blob(image, field, false);
-        if (value != null && component.type().equals("String")) return blob(image, field, true);
+        if (value instanceof byte[] bytes) return blob(bytes, false);
+        if (value != null && component.type().equals("String")) return blob(object.bytes(field), true);
         String text = text(value);
         return text.length() > MAX_CHARS
                 ? text.substring(0, MAX_CHARS) + "... (" + Units.bytes(object.bytes(field).length) + ")"
@@ -143,7 +142,7 @@ public final class ObjectText {
                 "long",
                 ObjectLayout.longs(header),
                 field -> Bytes.i64(image, ObjectLayout.longOffset(header, field)));
-        rows(table, "bytes", ObjectLayout.blobs(header), field -> blob(image, field, false));
+        rows(table, "bytes", ObjectLayout.blobs(header), field -> blob(new ObjectImage(image).bytes(field), false));
         return table;
     }
 
@@ -153,14 +152,13 @@ public final class ObjectText {
         if (count > MAX_FIELDS) table.row(kind + " ...", "and " + Units.count(count - MAX_FIELDS) + " more");
     }
 
-    private static String blob(byte[] image, int field, boolean isText) {
-        int start = ObjectLayout.blobOffset(image, 0, field);
-        int length = ObjectLayout.blobOffset(image, 0, field + 1) - start;
+    private static String blob(byte[] bytes, boolean isText) {
+        int length = bytes.length;
         int shown = Math.min(length, MAX_BYTES);
-        String text = new String(image, start, shown, StandardCharsets.UTF_8);
+        String text = new String(bytes, 0, shown, StandardCharsets.UTF_8);
         String value = isText || text.matches("\\p{Print}*")
                 ? '"' + text + '"'
-                : "0x" + HexFormat.of().formatHex(image, start, start + shown);
+                : "0x" + HexFormat.of().formatHex(bytes, 0, shown);
         return shown < length ? value + "... (" + Units.bytes(length) + ")" : value;
     }
 }

@@ -1,6 +1,7 @@
 package io.driftwood.system.processes;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,11 +24,17 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.embedded.OpenBackup;
 import io.driftwood.system.Commands;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -246,5 +253,43 @@ class OnlineBackupTest extends ClusterCase {
         driftwood().fails("restore --from monday --cluster new --to new --local 3", why);
         driftwood().fails("export --from monday", why);
         assertFalse(Files.exists(directory().resolve("new/node-1")));
+    }
+
+    record Invoice(
+            Instant sent,
+            List<LocalDate> due,
+            Duration term,
+            BigDecimal sum,
+            BigInteger count,
+            Character grade,
+            Optional<byte[]> seal) {}
+
+    @Test
+    void exportAndGetShowEveryValueExactly() {
+        start(plan(3)).awaitSettled(PATIENCE);
+        try (TypedScope scope =
+                Schema.declare(connect(), Invoice.class, Port.class).scope()) {
+            var invoice = new Invoice(
+                    Instant.EPOCH,
+                    List.of(LocalDate.of(2027, 1, 9)),
+                    Duration.ofHours(2),
+                    new BigDecimal("100.00"),
+                    BigInteger.TEN.pow(30),
+                    'x',
+                    Optional.of(HexFormat.of().parseHex("cafe")));
+            scope.setRoot("invoice", scope.allocate(Invoice.class, invoice));
+            Ref calls = scope.raw().openChannel(Place.anywhere(), 1);
+            scope.raw().setRoot("calls", calls);
+            scope.send(calls, new Port("Kiel", 3, List.of()));
+        }
+        driftwood().succeeds("backup --dir cluster --to monday");
+        assertAll(
+                () -> driftwood().succeeds("get --dir cluster invoice", "0xcafe", " x"),
+                () -> driftwood()
+                        .succeeds(
+                                "export --from monday",
+                                "\"sent\":\"1970-01-01T00:00:00Z\",\"due\":[\"2027-01-09\"],\"term\":\"PT2H\"",
+                                "\"sum\":100.00,\"count\":1" + "0".repeat(30) + ",\"grade\":\"x\"",
+                                "\"name\":\"Kiel\""));
     }
 }
