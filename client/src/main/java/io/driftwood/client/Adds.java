@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.Access.Add;
@@ -54,7 +56,46 @@ final class Adds {
         for (Access write : writes)
             objects.computeIfAbsent(write.object(), id -> new OfObject()).take(write, folded);
         for (OfObject object : objects.values()) object.flush(folded);
-        return folded;
+        return judgedBeforeAppends(folded);
+    }
+
+    private record Counter(long object, int field) {}
+
+    /**
+     * An append adds one to its counter, and no add can be folded across it. So an add of nothing goes before them all, whose bounds hold
+     * just when all of theirs do. A refusal is then always of a field's first add, and names the value that is stored.
+     */
+    private static List<Access> judgedBeforeAppends(List<Access> writes) {
+        Map<Counter, List<Access>> steps = new HashMap<>();
+        for (Access write : writes) {
+            Add step = asAdd(write);
+            if (step != null)
+                steps.computeIfAbsent(new Counter(step.object(), step.field()), none -> new ArrayList<>())
+                        .add(write);
+        }
+        List<Access> all = new ArrayList<>(writes.size());
+        for (Access write : writes) {
+            Add step = asAdd(write);
+            List<Access> run = step == null ? null : steps.remove(new Counter(step.object(), step.field()));
+            while (run != null && run.size() > 1 && run.get(run.size() - 1) instanceof Access.Append)
+                run.remove(run.size() - 1);
+            if (run != null && run.size() > 1) {
+                Add whole = run.stream()
+                        .map(each -> requireNonNull(asAdd(each)))
+                        .reduce(Adds::merge)
+                        .orElseThrow();
+                all.add(merge(
+                        whole, new Add(whole.object(), whole.field(), -whole.delta(), Long.MIN_VALUE, Long.MAX_VALUE)));
+            }
+            all.add(write);
+        }
+        return all;
+    }
+
+    private static @Nullable Add asAdd(Access write) {
+        if (write instanceof Access.Append append)
+            return new Add(append.object(), append.counter(), 1, Long.MIN_VALUE, Long.MAX_VALUE);
+        return write instanceof Add add ? add : null;
     }
 
     /** Most transactions make a few writes, and add once to each object that they add to at all. */

@@ -5,7 +5,6 @@ import io.driftwood.client.internal.rpc.TermProbe;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.Readings;
 import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Refs;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -57,13 +56,28 @@ final class AttemptReads extends Readings<View> {
     /** The caller has checked the handle. */
     CompletableFuture<@Nullable View> follow(Ref object, int field, ReadPath path) {
         long id = object.id;
-        return new NotedRead(object, field, path) {
+        CompletableFuture<@Nullable View> found = new NotedRead(object, field, path) {
             @Override
             void addGuards(@Nullable View tree) {
-                add(new Access.ExpectRef(id, field, tree == null ? Refs.NULL : tree.id()), firstReply);
+                if (tree != null) add(new Access.ExpectRef(id, field, tree.id()), firstReply);
                 noteAll(tree);
             }
         }.send();
+        return found.<@Nullable View>thenCompose(
+                tree -> tree != null ? found : followInSteps(owner.handle(id), field, path));
+    }
+
+    /** A path also gives null for a field that the object lacks. No guard can be on that, but only on the whole image. */
+    private CompletableFuture<@Nullable View> followInSteps(Ref object, int field, ReadPath path) {
+        return read(object, SomeFields.ref(field))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof BadArgumentException
+                        ? read(object, ReadPath.NONE)
+                        : CompletableFuture.failedFuture(failure))
+                .<@Nullable View>thenCompose(view -> {
+                    Ref target = field < view.refCount() ? view.getRef(field) : null;
+                    if (target == null) return CompletableFuture.<@Nullable View>completedFuture(null);
+                    return read(target, path).<@Nullable View>thenApply(tree -> tree);
+                });
     }
 
     CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the callers' threads to one loop's {@link ProgramProtocol}, which only that loop may touch. */
@@ -42,6 +43,7 @@ final class Engine implements Actor {
     final AtomicLong earlyHashes = new AtomicLong();
 
     final Waiters waiters;
+    final OpenBodies openBodies = new OpenBodies(() -> deadline(0), this::afterUnrefused);
     /** That of the program's first loop, which has the lease and does all the work on channels. It may be this one. */
     final Engine first;
     /** Those of all the program's loops. */
@@ -195,16 +197,16 @@ final class Engine implements Actor {
     }
 
     void start(CallListener.Kind kind, Runnable call, CallFuture<?> promise) {
-        report(kind, promise);
+        report(kind, promise, () -> 0);
         start(call, promise);
     }
 
-    /** The listener, if there is one, will be told of a call that begins now. */
-    void report(CallListener.Kind kind, CompletableFuture<?> outcome) {
+    /** The listener, if there is one, will be told of a call that begins now, less its wait for messages. */
+    void report(CallListener.Kind kind, CompletableFuture<?> outcome, LongSupplier idleNs) {
         if (listener == null) return;
         long beganNs = loop.nanoTime();
         var unused = outcome.handle((value, failure) -> {
-            long tookNs = loop.nanoTime() - beganNs;
+            long tookNs = Math.max(0, loop.nanoTime() - beganNs - idleNs.getAsLong());
             tell(() -> listener.ended(kind, tookNs, CallFuture.unwrapped(failure)));
             return true;
         });

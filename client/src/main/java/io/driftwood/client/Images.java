@@ -29,6 +29,16 @@ final class Images {
         return image;
     }
 
+    /** Whether the writes are a bad argument for an object with this image, which it uses up. */
+    static boolean isMisfit(List<Access> writes, byte[] image) {
+        try {
+            afterAll(writes, image);
+            return false;
+        } catch (DriftwoodException refused) {
+            return refused instanceof BadArgumentException;
+        }
+    }
+
     /** Changes the image in place if a shard would, and otherwise makes another. */
     static byte[] apply(Access write, byte[] image) {
         long header = Bytes.i64(image, 0);

@@ -49,6 +49,9 @@ final class TransactionLeases {
     private Set<OfAttempt.Receiving> waiting = Set.of();
     private volatile Pause pause = Pause.NONE;
 
+    /** The same for every wait, and not only those for the first message. */
+    private volatile Pause idle = Pause.NONE;
+
     /** The future that the transaction's caller has, if it does not block. */
     private @Nullable CompletableFuture<?> call;
 
@@ -77,6 +80,10 @@ final class TransactionLeases {
     /** How long it has waited for its first message, which does not count against its deadline. */
     long waitedNs() {
         return pause.totalNs(engine);
+    }
+
+    long idleNs() {
+        return idle.totalNs(engine);
     }
 
     long deadlineNs() {
@@ -110,9 +117,9 @@ final class TransactionLeases {
     private void setClock() {
         long nowNs = engine.deadline(0);
         long stillNs = 0;
-        if (leased.isEmpty())
-            for (OfAttempt.Receiving each : waiting) stillNs = Math.max(stillNs, each.untilNs - nowNs);
-        pause = new Pause(waitedNs(), nowNs, nowNs + stillNs);
+        for (OfAttempt.Receiving each : waiting) stillNs = Math.max(stillNs, each.untilNs - nowNs);
+        pause = new Pause(waitedNs(), nowNs, leased.isEmpty() ? nowNs + stillNs : nowNs);
+        idle = new Pause(idleNs(), nowNs, nowNs + stillNs);
     }
 
     /** The lease is in whole seconds, so that a program's transactions can share their requests. */

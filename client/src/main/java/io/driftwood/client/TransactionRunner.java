@@ -9,11 +9,13 @@ import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.wire.ObjectLayout;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BiFunction;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     T run(Function<Transaction, T> body) {
         engine.checkMayBlock();
         CompletableFuture<Void> ended = new CompletableFuture<>();
-        engine.report(CallListener.Kind.TRANSACTION, ended);
+        engine.report(CallListener.Kind.TRANSACTION, ended, leases::idleNs);
         try {
             return runAttempts(body);
         } catch (RuntimeException | Error thrown) {
@@ -119,7 +121,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     CompletableFuture<T> runAsync(Function<Transaction, ? extends CompletionStage<T>> body) {
         CompletableFuture<T> outcome = new CompletableFuture<>();
         CompletableFuture<T> last = retries ? new CompletableFuture<>() : outcome;
-        engine.report(CallListener.Kind.TRANSACTION, last);
+        engine.report(CallListener.Kind.TRANSACTION, last, leases::idleNs);
         leases.endWith(last);
         attempt(body, outcome);
         if (retries) retry(body, outcome, last);
@@ -130,7 +132,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             Function<Transaction, ? extends CompletionStage<T>> body,
             CompletableFuture<T> outcome,
             CompletableFuture<T> last) {
-        var unused = outcome.whenComplete((value, failure) -> {
+        Steps.after(outcome, thrown -> finish(last, null, thrown), (value, failure) -> {
             if (last.isDone() || failure == null) finish(last, value, failure);
             else if (failure instanceof ConflictException conflict) attemptAfter(awaitTurn(conflict), body, last);
             else if (seeksRoom) attemptAfter(awaitRoom(), body, last);
@@ -149,7 +151,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             CallFuture<Void> wait,
             Function<Transaction, ? extends CompletionStage<T>> body,
             CompletableFuture<T> last) {
-        wait.whenDone((none, tooLate) -> {
+        Steps.after(wait, thrown -> finish(last, null, thrown), (none, tooLate) -> {
             if (tooLate != null) {
                 finish(last, null, tooLate);
                 return;
@@ -200,13 +202,15 @@ final class TransactionRunner<T extends @Nullable Object> {
         if (!isFirstAttempt) attemptStartNs = nowNs();
         Attempt attempt = new Attempt(outcome);
         isFirstAttempt = false;
+        CompletableFuture<T> returned;
         try {
             scope.checkOpen();
             if (under != null) attempt.tx.dependOn(under);
-            var unused = body.apply(attempt.tx).handle(attempt);
+            returned = body.apply(attempt.tx).toCompletableFuture();
         } catch (Throwable thrown) {
-            attempt.bodyEnded(null, thrown);
+            returned = CompletableFuture.failedFuture(thrown);
         }
+        attempt.await(returned);
     }
 
     /** An attempt holds all that it has read, which should not wait for the JVM's collector without need. */
@@ -214,27 +218,50 @@ final class TransactionRunner<T extends @Nullable Object> {
         return !(result == null || result instanceof Boolean || result instanceof Number || result instanceof String);
     }
 
-    private final class Attempt implements BiFunction<T, @Nullable Throwable, Boolean> {
+    private final class Attempt implements OpenBodies.Body {
         private final HandleOwner owner = scope.forAttempt();
         private final Transaction tx =
                 new Transaction(owner, leases, isFirstAttempt && engine.program.forecast.expectsValidation());
         private final CompletableFuture<T> outcome;
+        private Obstacle.@Nullable Misfit misfit;
+        private boolean hasSucceeded;
+
+        /** It holds what the commit needs, on the loop that commits. */
+        private HandleOwner holder = owner;
 
         Attempt(CompletableFuture<T> outcome) {
             this.outcome = outcome;
             tx.readings.contender = contender;
         }
 
+        void await(CompletableFuture<T> body) {
+            boolean isOpen = !body.isDone();
+            if (isOpen) engine.openBodies.add(this);
+            then(body, (value, failure) -> {
+                if (!isOpen || engine.openBodies.remove(this)) bodyEnded(value, failure);
+            });
+        }
+
         @Override
-        public Boolean apply(T value, @Nullable Throwable wrapped) {
-            bodyEnded(value, wrapped);
-            return true;
+        public long dueNs() {
+            return deadlineNs();
+        }
+
+        @Override
+        public void abandon(Throwable why) {
+            tx.end(false);
+            settle(outcome, null, why);
+        }
+
+        private <V extends @Nullable Object> void then(
+                CompletableFuture<V> future, BiConsumer<V, @Nullable Throwable> step) {
+            Steps.after(future, unforeseen -> settle(outcome, null, unforeseen), step);
         }
 
         void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
             CompletableFuture<?> flushed = wrapped == null ? tx.flush() : null;
             if (flushed != null) {
-                var unused = flushed.whenComplete((none, failure) -> bodyEnded(value, failure));
+                then(flushed, (none, failure) -> bodyEnded(value, failure));
                 return;
             }
             Throwable thrown = unwrap(wrapped);
@@ -265,7 +292,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 settleReadings(value, thrown);
                 return;
             }
-            tx.readings.confirm(unconfirmed).whenDone((stillLeads, failure) -> {
+            then(tx.readings.confirm(unconfirmed), (stillLeads, failure) -> {
                 if (failure != null) settle(outcome, null, failure);
                 else if (stillLeads) settleReadings(value, thrown);
                 else commitAndSettle(tx.readings.validation(), value, thrown);
@@ -276,15 +303,13 @@ final class TransactionRunner<T extends @Nullable Object> {
         private void settleReadings(@Nullable T value, @Nullable Throwable thrown) {
             RootChecks roots = tx.rootChecks();
             if (roots == null) settle(outcome, value, thrown);
-            else
-                roots.check(deadlineNs())
-                        .whenDone((none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
+            else then(roots.check(deadlineNs()), (none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
         }
 
         /** B9. The first check only spares most callers the doubt that the second would leave. */
         private void commitUnderRoots(RootChecks roots, Commit commit) {
             roots.guard(commit.changes);
-            roots.check(deadlineNs()).whenDone((none, gone) -> {
+            then(roots.check(deadlineNs()), (none, gone) -> {
                 if (gone != null) commit.ended(gone);
                 else commit.send();
             });
@@ -292,10 +317,10 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         private void confirm(RootChecks roots, @Nullable Throwable failure, Consumer<@Nullable Throwable> then) {
             if (failure instanceof ConflictException)
-                roots.check(deadlineNs()).whenDone((none, gone) -> then.accept(gone != null ? gone : failure));
+                then(roots.check(deadlineNs()), (none, gone) -> then.accept(gone != null ? gone : failure));
             else if (tx.changesRoots()) then.accept(failure);
             else if (failure == null)
-                roots.<Void>confirm(null, deadlineNs()).whenDone((none, doubt) -> then.accept(doubt));
+                then(roots.<Void>confirm(null, deadlineNs()), (none, doubt) -> then.accept(doubt));
             else
                 then.accept(failure instanceof OutcomeUnknownException unknown ? roots.confirmLater(unknown) : failure);
         }
@@ -309,7 +334,6 @@ final class TransactionRunner<T extends @Nullable Object> {
             private final @Nullable Throwable thrown;
 
             private final @Nullable RootChecks roots;
-            private HandleOwner holder = owner;
 
             Commit(ChangeSet changes, @Nullable T result, @Nullable Throwable thrown, @Nullable RootChecks roots) {
                 this.changes = changes;
@@ -348,9 +372,19 @@ final class TransactionRunner<T extends @Nullable Object> {
             }
 
             @Override
+            public void failed(CallFailure failure) {
+                if (failure.obstacle() instanceof Obstacle.Misfit met) misfit = met;
+                super.failed(failure);
+            }
+
+            @Override
             void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
-                if (roots == null) ended(failure);
-                else confirm(roots, failure, this::ended);
+                try {
+                    if (roots == null) ended(failure);
+                    else confirm(roots, failure, this::ended);
+                } catch (Throwable unforeseen) {
+                    settle(outcome, null, unforeseen);
+                }
                 // Last, since only the application's listener waits for this, and that may block.
                 super.deliver(none, failure);
             }
@@ -364,7 +398,8 @@ final class TransactionRunner<T extends @Nullable Object> {
                 ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
             if (thrown == null && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
                 // X8. One shard can refuse a write before another has found the stale reading that led to it.
-                bodyEnded(null, failure);
+                if (misfit == null || tx.readings.validation().reads().isEmpty()) bodyEnded(null, failure);
+                else proveMisfit(changes, misfit.object(), failure);
             } else if (failure instanceof OutOfBoundsException refusal) {
                 proveOutOfBounds(changes, refusal.bounds());
             } else if (failure == null && changes.onlyReads()) {
@@ -385,11 +420,35 @@ final class TransactionRunner<T extends @Nullable Object> {
                 ofLate.becomeLate();
                 handles = ofLate;
                 CompletableFuture<T> late = new CompletableFuture<>();
-                var unused = unknown.outcome()
-                        .whenComplete((none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
+                Steps.after(
+                        unknown.outcome(),
+                        unforeseen -> settle(late, null, unforeseen),
+                        (none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
                 outcome.completeExceptionally(
                         new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late, ofLate::handOver));
             }
+        }
+
+        /** X8. The object may have had the field both when the attempt read, and when its readings are validated. */
+        private void proveMisfit(ChangeSet changes, long object, Throwable refusal) {
+            List<Access> edits = changes.writes().stream()
+                    .filter(write -> write.isOnFields() && write.object() == object)
+                    .toList();
+            PathRead read =
+                    new PathRead(owner, owner.copy(holder, object), PathRead.ITSELF, ReadPath.NONE, deadlineNs());
+            read.start();
+            then(read, (view, failure) -> {
+                if (failure != null) {
+                    settle(outcome, null, failure);
+                } else if (view.isImmutable() || view.type() == ObjectLayout.CHANNEL) {
+                    bodyEnded(null, refusal);
+                } else if (Images.isMisfit(edits, view.image())) {
+                    tx.readings.addUnproven(List.of(view.expectation()));
+                    bodyEnded(null, refusal);
+                } else {
+                    settle(outcome, null, new ConflictException("an object had lost a field for a while"));
+                }
+            });
         }
 
         /** X10. The vessel may be full only because of a commit that has also changed what this attempt read. */
@@ -420,18 +479,21 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
-            // After a conflict the claim stands, and so keeps its place.
-            if (!(failure instanceof ConflictException)) withdrawClaim();
-            if (!retries) leases.releaseAll();
-            if (failure == null) {
-                if (!mayHaveHandles(value)) scope.adopt(owner);
+            // What goes wrong while a commit is being reported does not undo it.
+            if (hasSucceeded) return;
+            try {
+                // After a conflict the claim stands, and so keeps its place.
+                if (!(failure instanceof ConflictException)) withdrawClaim();
+                if (!retries) leases.releaseAll();
+                if (failure != null) owner.fail();
+                else if (!mayHaveHandles(value)) scope.adopt(owner);
                 else if (handles == null) scope.adoptResult(owner);
                 else handles.add(owner);
-                tx.committed();
-                future.complete(value);
-            } else {
-                owner.fail();
-                future.completeExceptionally(failure);
+                if (failure == null) tx.committed();
+            } finally {
+                if (failure == null) future.complete(value);
+                else future.completeExceptionally(failure);
+                hasSucceeded = failure == null;
             }
         }
     }

@@ -139,10 +139,15 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
 
     /** Returns whether the reading is news. */
     private synchronized boolean accept(Reading<T> reading) {
-        waitFor(reading.tx.untilChanged());
+        boolean isNews = false;
+        try {
+            isNews = !closed && (given == null || !reading.repeats(given));
+            waitFor(reading.tx.untilChanged());
+        } finally {
+            if (!isNews) reading.owner.close();
+        }
         retryAtNs = null;
-        if (closed || (given != null && reading.repeats(given))) {
-            reading.owner.close();
+        if (!isNews) {
             var unused = whileOpen();
             return false;
         }

@@ -24,7 +24,10 @@ abstract class ChannelCase {
     static final Duration MINUTE = Duration.ofMinutes(1);
     static final Writer EMPTY = leased();
 
-    final Stage stage = new Stage();
+    final List<Long> transactionsNs = new ArrayList<>();
+    final Stage stage = new Stage(new byte[0], Options.seeds("n:1").listener((kind, tookNs, failure) -> {
+        if (kind == CallListener.Kind.TRANSACTION) transactionsNs.add(tookNs);
+    }));
     final Scope scope = stage.heap.scope();
     final Ref channel = stage.lend(scope, id(1, 1));
 

@@ -76,6 +76,14 @@ class ReceivesTest extends ChannelCase {
     }
 
     @Test
+    void oneWhoseRequestHasLeftEndsAtItsDeadline() {
+        var receive = scope.async().receive(channel, Duration.ZERO);
+        expect("LEASE");
+        stage.pass(5000);
+        failure(RefusedException.class, receive);
+    }
+
+    @Test
     void aPollLooksForItselfEvenWhileOthersWait() {
         var waiting = receive();
         stage.reply(expect("LEASE"), EMPTY);
@@ -513,5 +521,18 @@ class ReceivesTest extends ChannelCase {
         stage.reply(expect("LEASE"), leased(2));
         stage.reply(expect("ACKNOWLEDGE 2"), ok());
         assertEquals(2, numberOf(committed));
+    }
+
+    @Test
+    void norIsItInTheTimeThatTheListenerIsTold() {
+        var unused = receiveInTransaction();
+        stage.reply(expect("LEASE"), EMPTY);
+        stage.pass(30_000);
+        stage.deliver(1, frame(MessageType.WAKE, 1).i64(channel.id()));
+        stage.reply(expect("LEASE"), leased(2));
+        Sent commit = expect("ACKNOWLEDGE 2");
+        stage.pass(3);
+        stage.reply(commit, ok());
+        assertEquals(List.of(3 * Stage.MS), transactionsNs);
     }
 }

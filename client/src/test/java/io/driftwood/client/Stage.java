@@ -116,7 +116,11 @@ final class Stage implements Loop {
 
     /** @param fence what the program is given when it joins */
     Stage(byte[] fence) {
-        var embedded = Driftwood.embed(Options.seeds("n:1"), this, networkOf(0), () -> isWoken = true);
+        this(fence, Options.seeds("n:1"));
+    }
+
+    Stage(byte[] fence, Options options) {
+        var embedded = Driftwood.embed(options, this, networkOf(0), () -> isWoken = true);
         loops.add(embedded.actor());
         turn();
         one(MessageType.GET_MAP);
@@ -282,6 +286,14 @@ final class Stage implements Loop {
     /** Time passes, and the loop gets no turn. */
     void stall(long ms) {
         nowNs += ms * MS;
+    }
+
+    /** The same, and then the timers that have come due meanwhile run late. */
+    void pause(long ms) {
+        stall(ms);
+        while (!timers.isEmpty() && timers.element().atNs <= nowNs)
+            timers.remove().task.run();
+        turn();
     }
 
     void pass(long ms) {

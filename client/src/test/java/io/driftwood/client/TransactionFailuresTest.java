@@ -234,4 +234,55 @@ class TransactionFailuresTest {
         stage.none(MessageType.WRITE);
         failure(BadArgumentException.class, attempt);
     }
+
+    @Test
+    void aBodyThatNeverEndsIsRefusedAndHoldsNothing() {
+        List<Ref> kept = new ArrayList<>();
+        var attempt = async.transact(tx -> {
+            kept.add(tx.keep(a));
+            return new CompletableFuture<Void>();
+        });
+        stage.pass(4999);
+        assertFalse(attempt.isDone());
+        stage.pass(201);
+        failure(RefusedException.class, attempt);
+        assertTrue(kept.get(0).owner.rootSet.isReleased());
+    }
+
+    @Test
+    void anErrorInTheStepsAfterTheBodyLeavesTheTransactionItsTrueOutcome() {
+        for (boolean writes : List.of(false, true)) {
+            var attempt = async.transact(tx -> {
+                tx.deferred(null, Overflowing.class, Overflowing::new);
+                if (writes) tx.setLong(a, 0, 1);
+                return completedFuture(true);
+            });
+            if (writes) answerWrite(1, ok());
+            assertTrue(result(attempt));
+        }
+    }
+
+    private static final class Overflowing implements Deferred {
+        @Override
+        public CompletableFuture<Void> flush() {
+            return completedFuture(null);
+        }
+
+        @Override
+        public void committed() {
+            throw new StackOverflowError();
+        }
+    }
+
+    @Test
+    void x8AFieldThatWasMissingOnlyForAWhileIsAConflict() {
+        var attempt = afterReadingBoth(tx -> {
+            tx.setBytes(a, 0, new byte[1]);
+            tx.setBytes(b, 0, new byte[1]);
+        });
+        byte[] why = new Writer().string(b + " has no byte field 0: it has 0").toArray();
+        answerWrite(2, new Writer().code(Outcome.BAD_ARGUMENT).bytes(why));
+        stage.reply(stage.one(MessageType.READ), ok(image()));
+        failure(ConflictException.class, attempt);
+    }
 }

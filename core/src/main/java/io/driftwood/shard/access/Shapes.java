@@ -1,10 +1,11 @@
 package io.driftwood.shard.access;
 
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Misfits;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
+import java.util.function.BiFunction;
 
 /** Reads the operands that must suit an object's header. Batches and commits refuse the same ones, in the same words. */
 public final class Shapes {
@@ -16,21 +17,21 @@ public final class Shapes {
     }
 
     public static int refField(long object, long header, Reader in) {
-        return field(object, visibleRefs(header), "reference", in);
+        return field(object, visibleRefs(header), Misfits::noRef, in);
     }
 
     public static int longField(long object, long header, Reader in) {
-        return field(object, ObjectLayout.longs(header), "long", in);
+        return field(object, ObjectLayout.longs(header), Misfits::noLong, in);
     }
 
     public static int blobField(long object, long header, Reader in) {
-        return field(object, ObjectLayout.blobs(header), "byte", in);
+        return field(object, ObjectLayout.blobs(header), Misfits::noBytes, in);
     }
 
-    private static int field(long object, int count, String kind, Reader in) {
+    private static int field(long object, int count, BiFunction<Long, Integer, String> misfit, Reader in) {
         int field = in.i32();
         if (field >= 0 && field < count) return field;
-        throw new RequestFailure(Refs.format(object) + " has no " + kind + " field " + field + ": it has " + count);
+        throw new RequestFailure(misfit.apply(object, field) + count);
     }
 
     /** The header that the operands of a GROW lead to. */
@@ -44,7 +45,7 @@ public final class Shapes {
     }
 
     public static void checkTable(long object, long header) {
-        if (!TableLayout.isTable(header)) throw new RequestFailure(Refs.format(object) + " is not a table");
+        if (!TableLayout.isTable(header)) throw new RequestFailure(Misfits.noTable(object));
     }
 
     /** Moves past an image of a type that programs may use, and returns its size. */

@@ -24,14 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChannelReceiver {
     private static final long WATCH_NS = 250 * MS;
-    /** Lets a request that shares a call's deadline be refused first, since it can say why. */
-    private static final long GRACE_NS = 50 * MS;
-
     private static final long LIVELY_NS = 10 * MS;
     private static final int MAX_WIDTH = 1024;
     private static final int NARROW = 16;
     private static final int MAX_WAITERS = Limit.WAITING_RECEIVES.max();
-    private static final CallFailure OUT_OF_REACH = CallFailure.refused("the channel is out of reach");
     private static final CallFailure SCOPE_CLOSED =
             new CallFailure(CallFailure.Kind.CLOSED, "the scope closed while it waited for a message");
 
@@ -218,13 +214,15 @@ final class ChannelReceiver {
         for (Waiter waiter : all) {
             if (isGone(waiter)) continue;
             boolean timeIsUp = loop.now() - waiter.untilNs >= 0;
-            long lateNs = waiter.untilNs + waiter.timeoutNs + GRACE_NS;
+            long lateNs = waiter.untilNs + waiter.timeoutNs;
             boolean isLate = loop.now() - lateNs >= 0;
             // It waits for a request that is in flight for it, whose message would otherwise go back as a repeat.
             boolean isCovered = waiters.size() < requests.size() && !isLate;
             if (timeIsUp && !isCovered) {
                 if (lastEmptyRequest > waiter.afterRequest) waiter.caller.take(List.of());
-                else if (refusal != null || isLate) waiter.caller.failed(refusal != null ? refusal : OUT_OF_REACH);
+                else if (refusal != null || isLate)
+                    waiter.caller.failed(
+                            refusal != null ? refusal : CallFailure.refused(session.whyUnanswered(waiter.timeoutNs)));
                 if (waiter.caller.hasGivenUp()) continue;
                 unproven = true;
             }

@@ -85,10 +85,6 @@ final class ChannelSender {
         heldUp.add(new HeldUp(commit, lastSequence));
     }
 
-    void failLaterSends(CallFailure why) {
-        for (HeldUp each : heldUp) each.commit.fail(why);
-    }
-
     private void finished(OrderedSend send) {
         send.isOver = true;
         while (!unfinished.isEmpty() && unfinished.element().isOver) unfinished.remove();
@@ -148,7 +144,7 @@ final class ChannelSender {
     }
 
     private void checkIdle() {
-        if (inFlight == 0 && backlog.isEmpty()) onIdle.accept(this);
+        if (inFlight == 0 && unfinished.isEmpty()) onIdle.accept(this);
     }
 
     private void resume() {

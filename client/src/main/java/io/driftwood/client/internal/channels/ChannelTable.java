@@ -17,8 +17,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ public final class ChannelTable {
     private final List<ChannelReceiver> lively = new ArrayList<>();
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
+    /** The commits that wait for earlier sends. They are no requests yet, so nothing else would end them with the program. */
+    private final Set<LaterSend> heldUp = new LinkedHashSet<>();
+
     private final SendLines lines;
     public final HeldMessages held;
 
@@ -102,7 +107,7 @@ public final class ChannelTable {
             Caller<?> caller,
             BiConsumer<Integer, Runnable> takeBlanks,
             Consumer<Consumer<Request>> commit) {
-        LaterSend inLine = new LaterSend(caller, () -> takePlace(changes, deadlineNs, caller, commit));
+        LaterSend inLine = new LaterSend(caller, heldUp, () -> takePlace(changes, deadlineNs, caller, commit));
         boolean sendsOnlyAtHome = changes.sendsOnlyAtHome();
         int[] shards = changes.shardsOfChannels();
         for (int i = 0; i < shards.length; i++) inLine.awaitOneMore();
@@ -114,7 +119,8 @@ public final class ChannelTable {
 
     private void takePlace(ChangeSet changes, long deadlineNs, Caller<?> caller, Consumer<Consumer<Request>> commit) {
         List<Position> positions = new ArrayList<>();
-        LaterSend later = new LaterSend(caller, () -> commit.accept(decision -> keepBehind(positions, decision)));
+        LaterSend later =
+                new LaterSend(caller, heldUp, () -> commit.accept(decision -> keepBehind(positions, decision)));
         boolean sendsOnlyAtHome = changes.sendsOnlyAtHome();
         for (long channel : changes.channels()) {
             ChannelSender sender = senders.get(channel);
@@ -135,10 +141,8 @@ public final class ChannelTable {
     }
 
     private void pollForEnd(Position position, LaterSend commit, long deadlineNs) {
-        loop.afterEvenIfEnded(POLL_NS, () -> {
-            CallFailure ended = loop.ended();
-            if (ended != null) commit.fail(ended);
-            else if (!position.hasSendsAhead()) commit.oneFewer();
+        loop.after(POLL_NS, () -> {
+            if (!position.hasSendsAhead()) commit.oneFewer();
             else if (loop.now() - deadlineNs < 0) pollForEnd(position, commit, deadlineNs);
         });
     }
@@ -240,7 +244,7 @@ public final class ChannelTable {
     /** The sends fail with all the other requests. */
     public void end(CallFailure why) {
         lines.end(why);
-        for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
+        for (LaterSend commit : List.copyOf(heldUp)) commit.fail(why);
         senders.clear();
         held.end(why);
         endReceives(why);

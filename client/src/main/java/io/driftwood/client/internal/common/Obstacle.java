@@ -10,4 +10,7 @@ public sealed interface Obstacle {
 
     /** X10: the long had this value, from which an add would leave its bounds. */
     record Bounds(long object, int field, long value) implements Obstacle {}
+
+    /** X8: the object lacked a field that was to be written. */
+    record Misfit(long object) implements Obstacle {}
 }

@@ -545,7 +545,12 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private String whyLate(Request request) {
-        return sessions.whyUnanswered(shard, locator.isSilent(), request.deadlineNs - request.startNs);
+        return whyUnanswered(request.deadlineNs - request.startNs);
+    }
+
+    /** For a call that has had so long. */
+    public String whyUnanswered(long hadNs) {
+        return sessions.whyUnanswered(shard, locator.isSilent(), hadNs);
     }
 
     /** Also notes the earliest deadline that has not passed. */

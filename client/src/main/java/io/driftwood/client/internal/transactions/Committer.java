@@ -289,7 +289,8 @@ public final class Committer {
             caller.failed(failure.withNoEffect());
         }
 
-        private void failedAt(int shard, CallFailure failure) {
+        private void failedAt(int shard, CallFailure answer) {
+            CallFailure failure = ShapeRefusals.interpret(answer, plan.portionOf(shard), forwarding);
             failed(failure.kind() == Kind.CONFLICT ? failure.at(new Obstacle.AtShard(shard)) : failure);
         }
 
