@@ -72,6 +72,7 @@ class FreightController {
     @PostMapping("/shipments/{id}/scans")
     @ResponseStatus(HttpStatus.NO_CONTENT)
     void record(@PathVariable UUID id, @RequestBody Scan scan) {
+        scan.checkSize();
         shipments.record(id, scan);
     }
 
@@ -79,6 +80,7 @@ class FreightController {
     @PostMapping("/scans")
     @ResponseStatus(HttpStatus.ACCEPTED)
     void handIn(@RequestBody ScanInbox.Job job) {
+        job.scan().checkSize();
         inbox.add(job);
     }
 

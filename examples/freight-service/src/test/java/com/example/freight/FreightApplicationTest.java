@@ -6,12 +6,17 @@ import static org.springframework.boot.test.context.SpringBootTest.WebEnvironmen
 import static org.springframework.http.MediaType.APPLICATION_JSON;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Ref;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
 import io.driftwood.embedded.EmbeddedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URL;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
@@ -67,6 +72,27 @@ class FreightApplicationTest {
             http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
             assertThat(events).isExhausted();
         }
+    }
+
+    @Test
+    void aScanThatCannotBeRecordedIsSetAside(@Autowired ScanInbox inbox, @Autowired Schema schema)
+            throws InterruptedException {
+        book("Oslo", "Leith");
+        String tooLong = "x".repeat(1_700_000);
+        Instant noon = Instant.parse("2030-01-07T12:00:00Z");
+        // The second is late, and so needs a commit with both in it, which is too large.
+        var late = new ScanInbox.Job(id, new Scan(tooLong, noon.minusSeconds(1), Shipment.Status.LOADED));
+        inbox.add(new ScanInbox.Job(id, new Scan(tooLong, noon, Shipment.Status.LOADED)));
+        inbox.add(late);
+        try (TypedScope scope = schema.scope()) {
+            Ref aside = scope.raw().getRoot(ScanInbox.SET_ASIDE);
+            var found = scope.receive(aside, ScanInbox.Job.class, Duration.ofSeconds(30));
+            assertThat(found.map(job -> job.scan().at())).contains(late.scan().at());
+        }
+        String scan = """
+                {"shipment": "%s", "scan": {"terminal": "%s", "at": "2030-01-08T05:00:00Z", "status": "DELIVERED"}}""";
+        assertThatThrownBy(() -> send(http.post().uri("/scans"), scan.formatted(id, tooLong)))
+                .isInstanceOf(HttpClientErrorException.Conflict.class);
     }
 
     @Test
