@@ -295,7 +295,7 @@ public final class Scope implements AutoCloseable {
     /**
      * Adds a message to a channel, which from then on keeps its references alive. This program's messages to a channel
      * arrive in the order of the calls, even if it does not wait between them; one that is refused never arrives. At a full
-     * channel it waits for room, up to the deadline or until a later message has got in.
+     * channel it waits for room, up to the deadline.
      */
     public void send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
         engine.await(blocking().send(channel, bytes, refs));

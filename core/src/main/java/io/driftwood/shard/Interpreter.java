@@ -29,6 +29,7 @@ import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -74,6 +75,7 @@ final class Interpreter {
     private final Tables tables;
     private final Guards guards;
     private final Commits commits;
+    private final EarlierOutcomes earlier = new EarlierOutcomes();
     private final Reader in = new Reader();
     private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
 
@@ -116,8 +118,9 @@ final class Interpreter {
         entryBudgetBytes = ENTRY_BUDGET_BYTES;
     }
 
-    /** For a frame that writes, what its record says of the sender's token. */
-    void beginWrite(int token) {
+    /** For a frame that writes, what its record says of the sender's token, and its session. */
+    void beginWrite(int token, ClientSession session) {
+        earlier.beginFrame(session);
         this.token = token;
     }
 
@@ -151,7 +154,7 @@ final class Interpreter {
                 if (isEntrySpent || reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
                 runRequest();
                 if (hasConflict) budgetEnd -= fail(conflict);
-                else results.endRequest();
+                else succeed();
             } catch (RequestFailure failure) {
                 budgetEnd -= fail(failure);
             } catch (MalformedException e) {
@@ -188,7 +191,13 @@ final class Interpreter {
         return refusedAllocations;
     }
 
+    private void succeed() {
+        results.endRequest();
+        if (kind == FrameKind.WRITE) earlier.add(Outcome.OK);
+    }
+
     private int fail(RequestFailure failure) {
+        if (kind == FrameKind.WRITE) earlier.add(failure.outcome);
         mutator.rollBack();
         if (failure.outcome == Outcome.HEAP_FULL) refusedAllocations++;
         // I2: a deposed leader has not seen what was created, moved or delivered since. BUSY says nothing of the heap.
@@ -203,11 +212,16 @@ final class Interpreter {
         ignoresClaims = false;
         operands.reset();
         int rowBytes = state.hasSettings() ? WORK_BYTES_PER_ROW * mutator.changedRows() : 0;
-        return rowBytes + mutator.finish();
+        return rowBytes + mutator.finish() + earlier.takeWorkBytes();
     }
 
     private void runRequest() {
         RequestKind request = RequestKind.read(in);
+        if (request == RequestKind.BEHIND && kind == FrameKind.WRITE) {
+            Outcome ahead = earlier.at(RequestPlace.read(in));
+            if (ahead != Outcome.OK) throw new RequestFailure(ahead == Outcome.CHANNEL_FULL ? ahead : Outcome.BUSY);
+            request = RequestKind.read(in);
+        }
         if (request == null) runBatch();
         else if (kind == FrameKind.WRITE) expect(commits.run(request, in, program, results));
         else throw new RequestFailure(request + " was sent as a read");

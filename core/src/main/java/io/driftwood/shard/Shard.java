@@ -260,7 +260,7 @@ public final class Shard implements StateMachine {
         int bytes = frame.remaining();
         long cutsBefore = state.collector.remoteCuts();
         Writer reply = sessions.beginReply(number);
-        interpreter.beginWrite(token);
+        interpreter.beginWrite(token, session);
         int count = interpreter.run(
                 frame,
                 program,

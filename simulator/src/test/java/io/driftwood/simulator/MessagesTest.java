@@ -21,7 +21,6 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.cluster.Tuning;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,7 +188,9 @@ class MessagesTest extends ThreeNodeCase {
         send(small, 1, 2);
         var waitsForRoom = scope.send(small, Draft.of().longs(3));
         world.runFor(500 * MS);
-        assertEquals(2, await(scope.lease(small, 2, MINUTE, MINUTE)).size());
+        var both = await(scope.lease(small, 2, MINUTE, MINUTE));
+        assertEquals(2, both.size());
+        await(scope.acknowledge(both));
         await(commit(scope, tx -> {
             tx.send(first, Draft.of());
             tx.send(small, Draft.of().longs(4));
@@ -199,7 +200,6 @@ class MessagesTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("pipelined-beside-prepared")
     void pipelinedSendsAreNotRefusedBesidePreparedOnes() {
         Ref first = await(scope.openChannel(Place.onShard(1), 10));
         Ref busy = await(scope.openChannel(Place.onShard(3), 1000));
@@ -218,6 +218,44 @@ class MessagesTest extends ThreeNodeCase {
         answer.run();
         await(comesAfterIt);
         await(meetsTheLock);
+    }
+
+    @Test
+    void aSendThatFindsItsChannelFullIsNotOvertakenByThoseOnTheirWayBehindIt() {
+        Ref small = await(scope.openChannel(Place.onShard(3), 3));
+        send(small, 1, 2, 3);
+        var all = await(scope.lease(small, 3, MINUTE, MINUTE));
+        Runnable answer = net.stall(frame -> frame.type() == MessageType.REPLY);
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        calls.add(scope.send(small, Draft.of().longs(4)));
+        world.runFor(10 * MS);
+        calls.add(scope.acknowledge(all));
+        world.runFor(10 * MS);
+        calls.add(scope.send(small, Draft.of().longs(5)));
+        calls.add(scope.send(small, Draft.of().longs(6)));
+        world.runFor(10 * MS);
+        answer.run();
+        calls.forEach(this::await);
+        assertEquals(List.of("4", "5", "6"), drain(small));
+    }
+
+    @Test
+    void aLeasedMessageKeepsItsRoomUnlessTheSameCommitAcknowledgesIt() {
+        Ref first = await(scope.openChannel(Place.onShard(1), 10));
+        Ref small = await(scope.openChannel(Place.onShard(3), 1));
+        send(small, 1);
+        for (boolean isParticipant : List.of(false, true)) {
+            var job = await(scope.lease(small, MINUTE, MINUTE)).orElseThrow();
+            assertInstanceOf(
+                    ChannelFullException.class,
+                    await(scope.send(small, Draft.of()).handle((_, failure) -> failure)));
+            await(commit(scope, tx -> {
+                if (isParticipant) tx.replaceRoot("first", first);
+                tx.send(small, Draft.of().longs(2));
+                tx.acknowledge(job);
+            }));
+        }
+        assertEquals(List.of("2"), drain(small));
     }
 
     @Test

@@ -49,7 +49,12 @@ public enum RequestKind implements Coded {
      */
     NOTE_RECALLS(74),
     /** {@code name:string recall:i64 ->}. Every shard has noted that recall. Unless the root has been delegated since, it may now change. */
-    END_RECALL(75);
+    END_RECALL(75),
+    /**
+     * {@code frame:i64 index:u16 request -> its results}. Since version 10. Runs a request of any other kind, or a batch, only if an earlier
+     * one of the session has run (T2): see {@link RequestPlace}. Otherwise it is CHANNEL_FULL if that one was, and else BUSY.
+     */
+    BEHIND(76);
 
     private static final Codes<RequestKind> CODES = Codes.of(RequestKind.class);
 
@@ -74,7 +79,7 @@ public enum RequestKind implements Coded {
                 request.skip(Long.BYTES);
                 request.skip(Short.BYTES * request.u16() + 1);
             }
-            case ABORT, LEASE_REFS, DELEGATE_ROOT, BEGIN_RECALL, NOTE_RECALLS, END_RECALL ->
+            case ABORT, LEASE_REFS, DELEGATE_ROOT, BEGIN_RECALL, NOTE_RECALLS, END_RECALL, BEHIND ->
                 request.skip(request.remaining());
         }
     }

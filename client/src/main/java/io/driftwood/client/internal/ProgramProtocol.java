@@ -158,7 +158,8 @@ public final class ProgramProtocol implements Actor {
                 contention,
                 this::id,
                 first == null ? null : first.committer);
-        channels = new ChannelTable(loop, dispatcher, sessions, roots);
+        channels = new ChannelTable(
+                loop, dispatcher, sessions, roots, () -> maps.routes().map().protocol());
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(
                 loop,

@@ -86,6 +86,7 @@ public final class Commits {
                 case BEGIN_RECALL -> delegations.beginRecall(in, results);
                 case NOTE_RECALLS -> delegations.noteRecalls(in, results);
                 case END_RECALL -> delegations.endRecall(in);
+                case BEHIND -> throw new RequestFailure("a request can be behind only one other");
             };
         } finally {
             edits.clear();

@@ -168,6 +168,7 @@ final class HostileProgram implements Actor {
             case BEGIN_RECALL -> "sh";
             case NOTE_RECALLS -> "n1r";
             case END_RECALL -> "sn";
+            case BEHIND -> "nh";
         };
     }
 

@@ -2,6 +2,8 @@ package io.driftwood.wire.message;
 
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.Writer;
 
 /**
@@ -17,6 +19,13 @@ public final class RequestList {
 
     public static void add(Writer frame, Writer operations) {
         frame.i32(operations.length()).raw(operations.array(), 0, operations.length());
+    }
+
+    /** Adds a request that is to run only if an earlier one has. */
+    public static void addBehind(Writer frame, RequestPlace earlier, Writer operations) {
+        int length = frame.beginLength();
+        earlier.write(frame.code(RequestKind.BEHIND));
+        frame.raw(operations.array(), 0, operations.length()).endLength(length);
     }
 
     /** Moves past so many outcomes, or throws if there are fewer. */

@@ -47,9 +47,10 @@ final class OrderedCommit implements Request.Sequencer {
 
     @Override
     public void admit() {
-        if (positions.stream().allMatch(at -> at.sender.hasLaunchedThrough(at.behind))) {
+        // A request can name only one that it is behind.
+        if (positions.size() == 1 && positions.stream().allMatch(at -> at.sender.hasLaunchedThrough(at.behind))) {
             isInFlight = true;
-            for (Position at : positions) at.sender.commitLaunched();
+            for (Position at : positions) at.sender.commitLaunched(request);
             dispatcher.dispatch(request);
         } else {
             dispatchWhenFirst();
@@ -58,6 +59,7 @@ final class OrderedCommit implements Request.Sequencer {
 
     @Override
     public void retryAfter(long delayNs, CallFailure ifTooLate) {
+        request.stayBehind(null);
         answered(false);
         loop.after(delayNs, this::dispatchWhenFirst);
     }

@@ -535,7 +535,7 @@ public final class Dispatcher implements OutcomeHandler {
     }
 
     private void end(Request request, boolean ran) {
-        request.ended = true;
+        request.markEnded();
         if (request.hold != null) request.hold.release();
         withdrawClaim(request);
         if (request.sequencer != null) request.sequencer.ended(ran);

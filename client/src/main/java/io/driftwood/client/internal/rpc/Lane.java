@@ -167,6 +167,7 @@ final class Lane {
             if (request == lastSend) lastSend = null;
             if ((!request.isNewWork || request.keepsPlace()) && !waiting.isEmpty()) begunPlaces++;
             request.isNewWork = false;
+            request.packed(number, frame.size());
             frame.requests.add(request);
             bytes += request.ops.length();
             spentBytes += cost(request.ops.length(), 1);

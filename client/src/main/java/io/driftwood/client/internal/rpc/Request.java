@@ -11,6 +11,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -92,6 +93,16 @@ public abstract class Request {
 
     @Nullable
     Sequencer sequencer;
+
+    /** T2: the request that it must not overtake, or null. */
+    private @Nullable Request ahead;
+
+    /** Where it is, while it is {@link #sent}, if it has a sequencer. */
+    private RequestPlace place = RequestPlace.NOWHERE;
+
+    /** What its present try says that it is behind, or null. */
+    @Nullable
+    RequestPlace behind;
 
     @Nullable
     SpanRecorder trace;
@@ -324,6 +335,35 @@ public abstract class Request {
 
     public final void orderBy(Sequencer sequencer) {
         this.sequencer = sequencer;
+    }
+
+    /** T2: its next try is to be turned down if the other's is, which must have been dispatched to the same shard. */
+    public final void stayBehind(@Nullable Request other) {
+        ahead = unendedFrom(other);
+    }
+
+    /** One that has ended can be overtaken, but not what it was itself behind. */
+    private static @Nullable Request unendedFrom(@Nullable Request last) {
+        Request request = last;
+        while (request != null && request.ended) request = request.ahead;
+        return request;
+    }
+
+    /** It has been put in a frame, and says the same however often that is sent (R5). */
+    final void packed(long frame, int index) {
+        if (sequencer == null) return;
+        place = new RequestPlace(frame, index);
+        Request other = unendedFrom(ahead);
+        if (other == null) behind = null;
+        else if (!other.sent) behind = RequestPlace.NOWHERE;
+        else if (other.place.frame() != frame) behind = other.place;
+        else behind = new RequestPlace(RequestPlace.SAME_FRAME, other.place.index());
+    }
+
+    /** It lets go of the earlier ones that have ended, or an unbroken run of sends would all stay in memory. */
+    final void markEnded() {
+        ended = true;
+        ahead = unendedFrom(ahead);
     }
 
     /** One that must keep its place among others is never held back. */

@@ -2,6 +2,8 @@ package io.driftwood.client.internal.rpc;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RequestList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,14 @@ public final class RequestFrame {
     boolean mayBeStale() {
         for (int i = 0; i < requests.size(); i++) if (!requests.get(i).mayBeStale) return false;
         return true;
+    }
+
+    void writeRequests(Writer out) {
+        for (int i = 0; i < requests.size(); i++) {
+            Request request = requests.get(i);
+            if (request.behind == null) RequestList.add(out, request.ops);
+            else RequestList.addBehind(out, request.behind, request.ops);
+        }
     }
 
     public int size() {

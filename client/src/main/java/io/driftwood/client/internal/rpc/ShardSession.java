@@ -233,7 +233,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
                 ? write.set(frame.number, resolved(), frame.previous)
                 : read.set(frame.number, resolved()).as(readType(frame, to));
         Writer out = encoder.frame(shard, laneOf(frame).demand(), head);
-        for (int i = 0; i < frame.requests.size(); i++) RequestList.add(out, frame.requests.get(i).ops);
+        frame.writeRequests(out);
         to.send(out);
         frame.sentTo = to;
         frame.sentAfter = lastNumber;
