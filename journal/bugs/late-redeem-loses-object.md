@@ -10,7 +10,7 @@
 
 **Fix.** `ResultHandles` keeps a result's handles apart from the scope. They join it only if it is still open once the answer has come and the caller has asked for `outcome()`. Otherwise they last until the JVM drops them. It is not enough to look at the scope when the answer comes, since that can be between the throw and the close. Nor do all late results wait for the JVM, or a program that waits inside its scope would leave garbage behind after every outage. A write to a named collection uses the same class, because the check of its root can be late after the write itself has been answered.
 
-A `redeem` whose future was cancelled or timed out has nobody to give its handle to. The client then issues the same ticket again, and its own next redeem of that ticket waits for this.
+A `redeem` whose future was cancelled or timed out has nobody to give its handle to. The client then issues the same ticket again, and its own next redeem of that ticket waits for this. A swap or a removal cannot be taken back like that, since others may have seen it. So a caller who cancels one still gives up what it would have returned.
 
 **Tests.** `LateAnswersTest`.
 
