@@ -14,6 +14,8 @@ So a program of an earlier release goes on reading what it always did. Collectio
 To take a stored value with no name for the original record was rejected, since a record of a string and a list looks just like a name and a record. Where the heap expects one record, the others therefore have a new tag, `OTHER_RECORD`.
 A client of an earlier release fails on that tag with a `WrongTypeException`, as the manual says that it does for the other records.
 
+The first version missed that indexes decode stored fields by themselves, so a lambda's index failed on such a field. `TwoVersionsFuzzTest` found that, and they now convert too.
+
 **Tests.** In `VersionOrderTest`: `aNestedRecordBecomesOneOfSeveral` and the two after it, which all fail without the fix. `DeclarationFormatTest` pins the bytes.
 
 **Cost.** One new tag in typed values, which nodes never read. A schema with such a field copies each nested value once more as it reads or writes it.
