@@ -101,7 +101,12 @@ final class Indexes<V> implements AutoCloseable {
             String name,
             @Nullable Merger merger,
             @Nullable IndexKeys<V> keys,
-            boolean isOfEarlierRelease) {}
+            boolean isOfEarlierRelease) {
+        /** Of the header. */
+        int field() {
+            return 1 + Long.numberOfTrailingZeros(bit);
+        }
+    }
 
     /** An index that this program can keep up. */
     record Kept<V>(IndexKeys<V> keys, Merger merger) {}
@@ -171,10 +176,23 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     private boolean isBeingDropped(TypedScope scope, Stored<V> index) {
-        return index.merger != null
-                && map.await(index.merger.tree.read(new Source(scope), Keys.FIRST, null))
-                                .tag()
-                        == DROPPED;
+        if (index.merger == null) return false;
+        try {
+            return map.await(index.merger.tree.read(new Source(scope), Keys.FIRST, null))
+                            .tag()
+                    == DROPPED;
+        } catch (LostException | DamagedException toldToTheCallsThatNeedThatLeaf) {
+            return false;
+        }
+    }
+
+    /** B7. A drop may not reach all the leaves of a damaged index, so after a loss only the header can tell. A transaction validates that. */
+    private boolean hasLeftHeader(Context caller, Stored<V> index) {
+        if (!schema.heap().hasHadLoss()) return false;
+        Ref root = caller instanceof TypedTransaction tx
+                ? tx.raw().getRef(tx.raw().keep(header), index.field())
+                : ((TypedScope) caller).raw().getRef(header, index.field());
+        return root == null;
     }
 
     private void reload() {
@@ -246,6 +264,7 @@ final class Indexes<V> implements AutoCloseable {
         if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf)
             reload(caller);
         Stored<V> found = named(index.name);
+        for (; found != null && hasLeftHeader(caller, found); found = named(index.name)) reload(caller);
         if (found == null || found.merger == null || found.keys == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
         // It was empty, or not there, when the map was opened. The search needs the rest of its time.
@@ -289,11 +308,13 @@ final class Indexes<V> implements AutoCloseable {
         return completedFuture(null);
     }
 
-    /** Reads the header again, unless it can keep every index whose bit is among these. */
+    /** Reads the header again, unless it can keep every index whose bit is among these, and their leaves would tell of a drop (B7). */
     CompletableFuture<Void> learnOf(Context caller, long tags) {
         for (long bits = tags & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
-            if (number >= stored.size() || stored.get(number).keys == null) return reloadAsync(caller);
+            if (number >= stored.size()
+                    || stored.get(number).keys == null
+                    || schema.heap().hasHadLoss()) return reloadAsync(caller);
         }
         return Pace.DONE;
     }
@@ -517,7 +538,7 @@ final class Indexes<V> implements AutoCloseable {
         } catch (LostException | DamagedException e) {
             // To drop it is the only way to mend it. Its other leaves go once no program has it open.
         }
-        inTransaction(tx -> tx.setRef(header, 1 + Long.numberOfTrailingZeros(target.bit), null));
+        inTransaction(tx -> tx.setRef(header, target.field(), null));
         reload();
         return true;
     }
