@@ -20,6 +20,7 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the end of a list, and appends there.
@@ -37,6 +38,14 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     /** How many elements an attempt at a transaction has appended. */
     private static final class Appended implements Deferred {
         int count;
+
+        /** The end that others had committed when it first looked. Nothing validates that. */
+        @Nullable
+        End seen;
+
+        /** Where its next element goes, once it has read the end as a part of the transaction. */
+        @Nullable
+        End next;
 
         @Override
         public CompletableFuture<?> flush() {
@@ -76,16 +85,21 @@ record ListEnd<T>(Schema schema, ListPages pages) {
 
     /** It reads the end, since it gives the index. So it conflicts with other appends. */
     long add(TypedTransaction tx, EntryWrite.Value<T> element) {
-        End end = end(tx, committedEnd(tx));
+        Appended own = appendedBy(tx);
+        End end = own.next;
+        if (end == null || end.used == pages.pageSize) end = end(tx, end == null ? committedEnd(tx) : end);
         appendAt(tx, end, element);
+        own.next = new End(end.page, end.used + 1);
         return indexOf(end);
     }
 
     /** It validates nothing, unless the transaction's own elements fill the page, and so decide where the next one begins. */
     void append(TypedTransaction tx, EntryWrite.Value<T> element) {
-        End seen = committedEnd(tx);
-        int used = seen.used + appendedBy(tx).count;
-        appendAt(tx, used < pages.pageSize ? new End(seen.page, used) : end(tx, seen), element);
+        Appended own = appendedBy(tx);
+        if (own.seen == null) own.seen = committedEnd(tx);
+        int used = own.seen.used + own.count;
+        if (own.next == null && used < pages.pageSize) appendAt(tx, new End(own.seen.page, used), element);
+        else add(tx, element);
     }
 
     private Appended appendedBy(TypedTransaction tx) {
