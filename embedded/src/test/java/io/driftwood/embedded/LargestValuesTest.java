@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -17,6 +18,7 @@ import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +45,22 @@ class LargestValuesTest {
             assertEquals(List.of(0, 200_000, 1), List.of(wide.refCount(), wide.longCount(), wide.bytesCount()));
             assertEquals(List.of(5L, 6L), List.of(wide.getLong(0), wide.getLong(199_999)));
             assertEquals(7, wide.getBytes(0)[0]);
+        }
+    }
+
+    record Picture(Label label, byte[] pixels) {}
+
+    @Test
+    @KnownBug("large-value-not-replaced")
+    void aLargeMutableValueWithANestedRecordIsReplaced(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Picture.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var map = HeapMap.create(schema, String.class, Picture.class)) {
+            Picture picture = new Picture(new Label("quay"), new byte[1_700_000]);
+            map.put(scope, "a", picture);
+            assertDoesNotThrow(() -> {
+                map.put(scope, "a", picture);
+            });
         }
     }
 

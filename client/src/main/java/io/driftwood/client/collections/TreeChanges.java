@@ -308,6 +308,11 @@ final class TreeChanges implements Deferred {
             if (change.value != null) merged.add(new Entry(change.key, change.value));
         }
         merged.addAll(old.subList(next, old.size()));
+        // Letting go of a value needs no room, so a node that was overfilled is left for another writer to split.
+        if (!grows && (splitsOnlyToInsert || changes.stream().allMatch(change -> change.value == null))) {
+            tx.setFields(node.ref(), TreeNode.draft(tree.type, node.tag(), node.low(), merged, node.high()));
+            return List.of();
+        }
         boolean isAppend = tree.spread == Spread.IN_RUNS
                 && !old.isEmpty()
                 && Keys.isBelow(node.key(node.size() - 1), changes.get(0).key);
