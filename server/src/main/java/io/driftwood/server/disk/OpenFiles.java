@@ -2,6 +2,7 @@ package io.driftwood.server.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -45,6 +46,12 @@ final class OpenFiles {
 
     /** Files whose names this thread has made durable. */
     private final Set<String> named = new HashSet<>();
+
+    /** Files that it has made, and never synced. Nothing in them has been confirmed. */
+    private final Set<String> unnamed = new HashSet<>();
+
+    /** Those of them whose sync has failed. */
+    private final Set<String> inDoubt = new HashSet<>();
 
     private long lookedNs = System.nanoTime();
 
@@ -92,6 +99,25 @@ final class OpenFiles {
 
     void write(String file, long offset, ByteBuffer from, boolean sync) throws IOException {
         if (maxOpen > 1) closeIfReplaced();
+        deleteIfInDoubt(file);
+        try {
+            writeAndName(file, offset, from, sync);
+        } catch (IOException e) {
+            if (sync && unnamed.remove(file)) inDoubt.add(file);
+            deleteIfInDoubt(file);
+            throw e;
+        }
+    }
+
+    /** S1. The kernel takes a block that it has failed to write for clean, so only a new entry makes the next sync write it. */
+    private void deleteIfInDoubt(String file) throws IOException {
+        if (!inDoubt.contains(file)) return;
+        close();
+        if (!isKnownToLack(file)) Files.delete(directory.resolve(file));
+        inDoubt.remove(file);
+    }
+
+    private void writeAndName(String file, long offset, ByteBuffer from, boolean sync) throws IOException {
         FileChannel to = open(file, true);
         for (from.position(0); from.hasRemaining(); ) to.write(from, offset + from.position());
         if (!sync) return;
@@ -100,6 +126,7 @@ final class OpenFiles {
         DurableFiles.sync(directory);
         if (named.size() >= 4096) named.clear();
         named.add(file);
+        unnamed.remove(file);
     }
 
     /** S10. Files that stay open for good would still be written to after someone had deleted them. */
@@ -134,6 +161,7 @@ final class OpenFiles {
         if (bytes > 0) return;
         close();
         named.remove(file);
+        unnamed.remove(file);
         Files.delete(directory.resolve(file));
     }
 
@@ -166,8 +194,13 @@ final class OpenFiles {
         if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
         // If someone has deleted it, it is made anew, and its name is not durable.
-        if (write && !Files.exists(directory.resolve(file))) named.remove(file);
+        boolean isNew = write && !Files.exists(directory.resolve(file));
+        if (isNew) {
+            named.remove(file);
+            options.add(CREATE_NEW);
+        }
         FileChannel channel = FileChannel.open(directory.resolve(file), options, OwnerOnly.FILE);
+        if (isNew) unnamed.add(file);
         open.add(new Open(file, write, channel, maxOpen > 1 ? keyOf(file) : null));
         return channel;
     }
