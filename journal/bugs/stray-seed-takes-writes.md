@@ -10,6 +10,8 @@
 
 **Fix.** An offer has its cluster's map. If most seeds are silent and are not in that map, the client goes on asking, and at its timeout says why it joined nothing. Commands choose in the same way. To join after a long wait was considered, since it would keep lists of retired seeds working. But a client can't tell those from a cluster that is down, so a longer outage would still have misplaced writes.
 
+The first version also refused a program whose cluster had lost and forgotten two of its three seeds, which the simulator's seed 88 showed (`--only collections`). A map says how many nodes its cluster has forgotten, so that many silent seeds are now excused.
+
 **Test.** `SeedsTest.aStraySeedThatAnswersAloneIsNotJoined`.
 
-**Cost.** A program or a command is refused if more than half of its seeds have been forgotten by its cluster. The error names them.
+**Cost.** A program or a command is refused if more than half of its seeds are silent, and were never nodes of its cluster. The error names them.

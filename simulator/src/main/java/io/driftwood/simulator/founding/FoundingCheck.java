@@ -30,6 +30,7 @@ final class FoundingCheck implements ShardObserver {
     private final Ancestry ancestry;
 
     private final Set<Integer> entered = new HashSet<>();
+    private final Set<Integer> skipped = new HashSet<>();
     private final Map<Long, byte[]> givenImages = new TreeMap<>();
     private final Map<Long, Long> givenOrigins = new TreeMap<>();
     private final Set<Long> givenPosts = new TreeSet<>();
@@ -51,6 +52,7 @@ final class FoundingCheck implements ShardObserver {
     /** A founding's first entry changes no object that a program has made. */
     private void applied(int id, Shard shard) {
         if (!shard.hasEnteredFoundingOf(map.cluster()) || !entered.add(id)) return;
+        if (shard.protocol() >= 10) skipped.add(id);
         for (long ref : shard.objects()) {
             givenImages.put(ref, image(ref));
             if (shard.origin(ref) != Refs.NULL) givenOrigins.put(ref, shard.origin(ref));
@@ -69,7 +71,7 @@ final class FoundingCheck implements ShardObserver {
 
     /** H9. The others are the open bug restore-repeats-busy-ids. */
     boolean hasSkippedGenerations(int shard) {
-        return map.protocol() >= 10 && entered.contains(shard);
+        return skipped.contains(shard);
     }
 
     private byte[] image(long ref) {

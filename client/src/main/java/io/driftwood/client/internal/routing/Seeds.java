@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Several are asked for their map at once.
  *   <li>The cluster that most of them give is chosen, as soon as those that have yet to answer could not draw level.
  *   <li>Those are waited for only briefly. A seed that has refused the client, or hung up, is not waited for.
- *   <li>A cluster is never chosen while most seeds are silent and are not its nodes. It may be a stray seed's.
+ *   <li>A cluster is never chosen while most seeds are silent and can never have been its nodes. It may be a stray seed's.
  *   <li>A tie chooses nothing, since a guess might put data in the wrong cluster.
  *   <li>The client gives up early only if no seed is left to wait for, and there is a tie, or most have refused it.
  * </ol>
@@ -184,7 +184,8 @@ public final class Seeds {
             List<String> strangers = addresses.stream()
                     .filter(other -> isSilent(other) && offer.map.nodeAt(other) == null)
                     .toList();
-            if (2 * strangers.size() > addresses.size())
+            int forgotten = offer.map.highestNode() - offer.map.nodes().size();
+            if (2 * (strangers.size() - forgotten) > addresses.size())
                 return seed + " answers, but may be of another cluster, since that has no node at "
                         + String.join(" or ", strangers) + ". If those are gone for good, take them out of the seeds";
         }
