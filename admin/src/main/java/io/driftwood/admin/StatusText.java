@@ -173,7 +173,7 @@ public final class StatusText {
                     leads.getOrDefault(node.id(), 0),
                     members.getOrDefault(node.id(), 0),
                     stale ? "-" : Units.bytes(held.getOrDefault(node.id(), 0L)),
-                    Units.bytes(node.memoryLimitBytes()),
+                    node.memoryLimitBytes() == 0 ? "-" : Units.bytes(node.memoryLimitBytes()),
                     stale ? "-" : Units.bytes(node.process().residentBytes()),
                     stale ? "-" : buffers(node.process()),
                     stale

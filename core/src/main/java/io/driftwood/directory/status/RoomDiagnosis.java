@@ -78,7 +78,9 @@ public final class RoomDiagnosis {
         }
         for (NodeRoom node : facts.nodes()) {
             Contents contents = held.get(node.id());
-            if (contents != null) memories.put(node.id(), new Ceiling(node, node.memoryBytes(), contents));
+            // A plan of a founding lists each node with no memory, until it has said what it has.
+            if (contents != null && node.memoryBytes() > 0)
+                memories.put(node.id(), new Ceiling(node, node.memoryBytes(), contents));
             DiskStats disk = node.disk();
             if (node.hasDiskStopped()) diskFullInMs.put(node.id(), 0L);
             else if (disk.isRunningOut())

@@ -195,7 +195,7 @@ public final class StatusBuilder {
                 NANOSECONDS.toMillis(liveness.silentNs(node.id())),
                 report.incarnation(),
                 NANOSECONDS.toMillis(report.uptimeNs()),
-                node.memoryLimitBytes(),
+                report.node().memoryLimitBytes(),
                 report.process(),
                 report.disk(),
                 report.build());

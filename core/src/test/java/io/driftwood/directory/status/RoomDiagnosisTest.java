@@ -122,6 +122,13 @@ class RoomDiagnosisTest {
         assertEquals(40_000, only(Cause.DISK).fullInMs());
     }
 
+    @Test
+    void aNodeThatHasYetToSayWhatMemoryItHasIsNotFull() {
+        holding(10, 10);
+        nodes.set(2, node(3, 0));
+        assertEquals(List.of(), diagnose());
+    }
+
     private void holding(long stored, long kept) {
         bytes = stored;
         live = kept;
