@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,24 +100,24 @@ final class AdminCommandHandler {
     }
 
     void drain(AdminRequest request, boolean draining) {
-        NodeEntry node = find(request);
-        if (node == null) return;
-        long others = state.map().nodes().stream()
+        edit(request, map -> drained(map, request.argument(0), draining));
+    }
+
+    private Ruling drained(ClusterMap map, String name, boolean draining) {
+        NodeEntry node = map.node(NodeRemoval.idOf(name, map));
+        if (node == null) return noSuchNode(name);
+        long others = map.nodes().stream()
                 .filter(other -> other.id() != node.id() && !other.draining())
                 .filter(other -> liveness.stateOf(other.id()) != Liveness.DEAD)
                 .count();
-        if (draining && others < REPLICATION_FACTOR) {
-            request.refuse("Draining node " + node.id() + " would leave " + others
+        if (draining && !node.draining() && others < REPLICATION_FACTOR)
+            return Ruling.refusal("Draining node " + node.id() + " would leave " + others
                     + " nodes for three copies. Add one first.");
-            return;
-        }
         String answer = draining
                 ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
                 : "Node " + node.id() + " will take its share of shards again.";
-        edit(
-                request,
-                map -> map.withEachNode(each -> each.id() == node.id() ? each.withDraining(draining) : each),
-                () -> request.answerText(answer));
+        return new Ruling(
+                map.withEachNode(each -> each.id() == node.id() ? each.withDraining(draining) : each), answer);
     }
 
     void maintain(AdminRequest request, Maintenance maintenance) {
@@ -126,17 +128,18 @@ final class AdminCommandHandler {
         long forMs = Long.parseLong(request.argument(0));
         NodeSelector selector = NodeSelector.of(
                 request.arguments().subList(1, request.arguments().size()));
-        List<Integer> nodes = selector.in(state.map());
-        if (nodes.isEmpty()) {
-            request.refuse(selector.whyEmpty());
-            return;
-        }
+        edit(request, map -> maintained(map, selector, forMs, maintenance));
+    }
+
+    private static Ruling maintained(ClusterMap map, NodeSelector selector, long forMs, Maintenance maintenance) {
+        List<Integer> nodes = selector.in(map);
+        if (nodes.isEmpty()) return Ruling.refusal(selector.whyEmpty());
         LOG.info("An operator holds off the repair of {} for {} ms", selector, forMs);
         String answer = forMs == 0
                 ? "The maintenance of " + StatusFormat.nodes(nodes) + " is over."
                 : "For " + StatusFormat.duration(forMs) + ", the copies on " + StatusFormat.nodes(nodes)
                         + " will not be made again elsewhere.";
-        edit(request, map -> maintenance.set(map, nodes, forMs), () -> request.answerText(answer));
+        return new Ruling(maintenance.set(map, nodes, forMs), answer);
     }
 
     void checkStop(AdminRequest request, StopChecks stops) {
@@ -146,50 +149,51 @@ final class AdminCommandHandler {
     }
 
     void finishUpgrade(AdminRequest request) {
-        var upgrade = new UpgradeProgress(state.map(), liveness, leases.list());
+        edit(request, this::upgraded);
+    }
+
+    private Ruling upgraded(ClusterMap map) {
+        var upgrade = new UpgradeProgress(map, liveness, leases.list());
         int target = upgrade.target();
         if (!liveness.isComplete()) {
-            request.refuse("Not every node has " + AdminCommand.TOO_SOON);
-        } else if (target == state.map().protocol()) {
+            return Ruling.refusal("Not every node has " + AdminCommand.TOO_SOON);
+        } else if (target == map.protocol()) {
             String switching = upgrade.switching();
-            request.answerText(
+            return new Ruling(
+                    map,
                     switching.isEmpty()
                             ? "Protocol version " + target + " is in force, and no running node speaks a later one."
                             : switching);
         } else if (!upgrade.obstacles().isEmpty()) {
-            request.refuse("Not every node and program is known to speak protocol version " + target + ". "
+            return Ruling.refusal("Not every node and program is known to speak protocol version " + target + ". "
                     + upgrade.obstacles());
-        } else {
-            LOG.info("An operator finishes the upgrade to protocol version {}", target);
-            edit(
-                    request,
-                    map -> map.withProtocol(Math.max(map.protocol(), target)),
-                    () -> request.answerText(AdminCommand.SWITCHING + target + "."));
         }
+        LOG.info("An operator finishes the upgrade to protocol version {}", target);
+        return new Ruling(map.withProtocol(target), AdminCommand.SWITCHING + target + ".");
     }
 
     void forget(AdminRequest request) {
-        NodeEntry node = find(request);
-        if (node == null) return;
-        int id = node.id();
-        if (liveness.isHeard(id)) {
-            request.refuse("Node " + id + " is running, and would join again. Drain it and stop it first.");
-            return;
-        }
+        edit(request, map -> forgotten(map, request.argument(0)));
+    }
+
+    private Ruling forgotten(ClusterMap map, String name) {
+        // A copy of this very request may have taken the address out of the edited map.
+        int id = NodeRemoval.idOf(name, map.nodeAt(name) != null ? map : state.map());
+        if (id == 0) return noSuchNode(name);
+        String answer = "Node " + id + " is forgotten.";
+        if (map.node(id) == null) return new Ruling(map, answer);
+        if (liveness.isHeard(id) || state.map().node(id) == null)
+            return Ruling.refusal("Node " + id + " is running, and would join again. Drain it and stop it first.");
         // A node that is running may only have yet to find this coordinator.
-        if (liveness.report(id) == null && !liveness.isComplete()) {
-            request.refuse("Node " + id + " has not " + AdminCommand.TOO_SOON);
-            return;
-        }
-        // Checked within the edit, because the map that it is applied to may be newer than the one here.
-        UnaryOperator<ClusterMap> forget = map -> liveness.isNeeded(id, map)
-                ? map
-                : map.withNodes(
-                        map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
-        edit(request, forget, () -> {
-            if (state.map().node(id) == null) request.answerText("Node " + id + " is forgotten.");
-            else request.refuse("Node " + id + " still has members. Drain it, or wait until they have been replaced.");
-        });
+        if (liveness.report(id) == null && !liveness.isComplete())
+            return Ruling.refusal("Node " + id + " has not " + AdminCommand.TOO_SOON);
+        if (liveness.isNeeded(id, map))
+            return Ruling.refusal(
+                    "Node " + id + " still has members. Drain it, or wait until they have been replaced.");
+        return new Ruling(
+                map.withNodes(
+                        map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode()),
+                answer);
     }
 
     void recover(AdminRequest request) {
@@ -225,10 +229,30 @@ final class AdminCommandHandler {
         NodeRemoval.recoverGroup(state.map(), shard, liveness, request, host::excuse);
     }
 
-    private @Nullable NodeEntry find(AdminRequest request) {
-        NodeEntry node = editor.find(request.argument(0));
-        if (node == null) request.refuse("There is no node '" + request.argument(0) + "'. Give its id or its address.");
-        return node;
+    private static Ruling noSuchNode(String name) {
+        return Ruling.refusal("There is no node '" + name + "'. Give its id or its address.");
+    }
+
+    /** @param map what a command makes of the map, or null if it is refused */
+    private record Ruling(@Nullable ClusterMap map, String text) {
+        static Ruling refusal(String why) {
+            return new Ruling(null, why);
+        }
+    }
+
+    /** The command is judged as its edit is applied, since other edits may come between its arrival and that. */
+    private void edit(AdminRequest request, Function<ClusterMap, Ruling> command) {
+        Ruling[] ruling = new Ruling[1];
+        edit(
+                request,
+                map -> {
+                    ruling[0] = command.apply(map);
+                    return Objects.requireNonNullElse(ruling[0].map, map);
+                },
+                () -> {
+                    if (ruling[0].map == null) request.refuse(ruling[0].text);
+                    else request.answerText(ruling[0].text);
+                });
     }
 
     private void edit(AdminRequest request, UnaryOperator<ClusterMap> change, Runnable done) {

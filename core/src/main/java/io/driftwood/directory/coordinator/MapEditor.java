@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -260,12 +259,5 @@ final class MapEditor {
     private static int formerId(NodeEntry applicant, List<NodeEntry> nodes, int highest) {
         int id = applicant.id();
         return id > 0 && id <= highest && nodes.stream().noneMatch(node -> node.id() == id) ? id : 0;
-    }
-
-    @Nullable
-    NodeEntry find(String idOrAddress) {
-        return idOrAddress.matches("\\d{1,9}")
-                ? state.map().node(Integer.parseInt(idOrAddress))
-                : byAddress.get(idOrAddress);
     }
 }

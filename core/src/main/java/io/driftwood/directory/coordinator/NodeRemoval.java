@@ -80,7 +80,7 @@ public final class NodeRemoval {
     }
 
     /** The id of a node that has been forgotten is still good, so that a repeat finds its work done. */
-    private static int idOf(String name, ClusterMap map) {
+    static int idOf(String name, ClusterMap map) {
         if (name.matches("\\d{1,9}")) return Integer.parseInt(name) <= map.highestNode() ? Integer.parseInt(name) : 0;
         NodeEntry node = map.nodeAt(name);
         return node == null ? 0 : node.id();
