@@ -80,7 +80,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Backing up a running cluster](online-backup.md) | Hold every shard's writes for one round trip, and copy a checkpoint of that instant | It needs no number in any frame, and keeps causes that pass between programs |
 | [Undoing a change to a root](protected-roots.md) | A protected root pins its former targets, and a program puts one back by a ticket | A put-back is then an ordinary change of a root, and needs no rule of its own |
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
-| [Zones](zones.md) | Suspend an absent member when a partner stops, or after the grace period | One clean restart beside a lost zone stopped half the shards |
+| [Zones](zones.md) | Suspend an absent member after the grace period | One clean restart beside a lost zone stopped half the shards |
+| [Farewells](farewells.md) | A stop drops nobody, and the other members vouch for its disk | A stop beside a pause of 5 s did more harm than a crash |
 | [Changing credentials](reloading-credentials.md) | Compare the files' texts every second, take a set only whole, and close what it no longer admits | A change of the authority took three restarts of every node |
 | [Histograms and alerts](histograms.md) | Fixed buckets, filled for each frame, entry and batch | They add up over 400 nodes, and cost no work for each request |
 | [Restarting each zone](zone-restarts.md) | Answer a look-up from a leaf that the transaction has read | The call that failed made 161 reads, and now makes 11. No hand-over took over 190 ms |

@@ -1,5 +1,7 @@
 # A restart while a zone is down
 
+*A stop no longer suspends anybody: see [farewells](farewells.md).*
+
 **Decision.** The directory suspends an absent member when a partner is about to stop, or after the grace period (R9). Placement knows zones, racks and hosts, and prefers nodes that already share shards.
 
 **The problem.** A restarted member can't vote (R4). So with a zone down, one clean restart left a shard with one voter of three, and its recovery waited for the member that was away.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A failure detector with fixed timeouts: the latest report from each node, and how long ago it came. It starts empty in
- * each term, so everyone gets a fresh grace period.
+ * each term, but for the absences that it {@link #inherit inherits}.
  */
 public final class NodeLiveness implements NodeObservations {
     /** How many grace periods to wait when so many nodes are silent that the fault is more likely the network's. */
@@ -35,12 +35,19 @@ public final class NodeLiveness implements NodeObservations {
     private long silentAfterNs;
     private boolean massSilence;
 
+    /** When the absences that it has inherited were observed, by its own clock. */
+    private long inheritedAtNs = Long.MIN_VALUE;
+
     private static final class LastHeartbeat {
         @Nullable
         NodeReport report;
 
         long atNs;
         long writableAtNs;
+        boolean hasBeenWell;
+        /** For how long it had been absent by {@link #writableAtNs}, under earlier coordinators. */
+        long inheritedNs;
+
         boolean declaredDead;
         boolean isInMaintenance;
         /** The process that has said that it is about to stop, or 0. */
@@ -57,6 +64,7 @@ public final class NodeLiveness implements NodeObservations {
             copy.report = report;
             copy.atNs = atNs;
             copy.writableAtNs = writableAtNs;
+            copy.inheritedNs = inheritedNs;
             copy.declaredDead = declaredDead;
             copy.isInMaintenance = isInMaintenance;
             copy.stopping = stopping;
@@ -125,13 +133,49 @@ public final class NodeLiveness implements NodeObservations {
         heard.report = report;
         heard.declaredDead = false;
         heard.atNs = clockNs.getAsLong();
-        if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
+        if (report.diskProblem().isEmpty()) {
+            heard.writableAtNs = heard.atNs;
+            heard.hasBeenWell = true;
+            heard.inheritedNs = 0;
+        }
         for (MemberReport member : report.members()) {
             int group = member.status().group();
             groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(member);
             if (member.status().role() == Role.LEADER)
                 rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
         }
+    }
+
+    /**
+     * Counts on from the latest of the accounts that it is given. Nobody was listening between the two terms, so at most
+     * one grace period of that time counts.
+     */
+    public void inherit(Absences earlier) {
+        long atNs = clockNs.getAsLong() - earlier.ageNs();
+        if (atNs <= inheritedAtNs) return;
+        inheritedAtNs = atNs;
+        for (LastHeartbeat heard : nodes.values()) heard.inheritedNs = 0;
+        for (Absences.Absentee absentee : earlier.nodes()) {
+            LastHeartbeat heard = nodes.get(absentee.node());
+            if (heard != null && !heard.hasBeenWell)
+                heard.inheritedNs = absentee.forNs() + Math.clamp(heard.writableAtNs - atNs, 0, settings.graceNs());
+        }
+    }
+
+    public List<Absences.Absentee> absentees() {
+        long nowNs = clockNs.getAsLong();
+        List<Absences.Absentee> absent = new ArrayList<>();
+        nodes.forEach((node, heard) -> {
+            long forNs = nowNs - heard.writableAtNs + heard.inheritedNs;
+            if (forNs >= silentAfterNs) absent.add(new Absences.Absentee(node, forNs));
+        });
+        return absent;
+    }
+
+    /** What is inherited counts only once the node has had the time to find this coordinator. */
+    private long absentNs(LastHeartbeat heard) {
+        long ownNs = clockNs.getAsLong() - heard.writableAtNs;
+        return ownNs < silentAfterNs ? ownNs : ownNs + heard.inheritedNs;
     }
 
     private void noteOtherProcess(LastHeartbeat heard, NodeReport last, NodeReport next) {
@@ -308,7 +352,7 @@ public final class NodeLiveness implements NodeObservations {
         if (heard == null) return Liveness.SUSPECT;
         if (heard.declaredDead) return Liveness.DEAD;
         // A node that can't write acknowledges nothing, so for its groups it might as well be silent.
-        if (!heard.isInMaintenance && clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
+        if (!heard.isInMaintenance && absentNs(heard) >= graceNs()) return Liveness.DEAD;
         boolean well = heard.report != null && heard.report.diskProblem().isEmpty();
         return well && isHeard(node) ? Liveness.UP : Liveness.SUSPECT;
     }
@@ -325,7 +369,7 @@ public final class NodeLiveness implements NodeObservations {
 
     private boolean isAbsentFor(int node, long ns) {
         LastHeartbeat heard = nodes.get(node);
-        return heard == null || heard.declaredDead || clockNs.getAsLong() - heard.writableAtNs >= ns;
+        return heard == null || heard.declaredDead || absentNs(heard) >= ns;
     }
 
     public void noteStopping(int node, long incarnation) {

@@ -4,6 +4,7 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.gc.coordinator.BroadcastTree;
+import io.driftwood.node.MembershipMessage.AbsenceNews;
 import io.driftwood.node.MembershipMessage.Announcement;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.node.MembershipMessage.HeartbeatAck;
@@ -56,6 +57,7 @@ final class ClusterMembership {
     final SalvageParty salvage;
     final Founder founder;
     private final CommitWitness witness;
+    private final AbsenceMemory absences;
     private final NodeContext self;
     private final HostProcess host;
     private final ShardObserver observer;
@@ -76,6 +78,7 @@ final class ClusterMembership {
         this.host = host;
         this.observer = observer;
         witness = new CommitWitness(self);
+        absences = new AbsenceMemory(self);
         heartbeats = new HeartbeatSender(self);
         readiness = new ReadinessGate(self);
         stops = new StopGate(self, this::coordinator, heartbeats::isInTouch);
@@ -208,6 +211,7 @@ final class ClusterMembership {
         stuck.observe(
                 self.loops.views().flatMap(view -> view.members().stream()).toList(), self.loop.nanoTime());
         Coordinator coordinator = coordinator();
+        absences.passOn(coordinator);
         if (coordinator == null) {
             heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
         } else {
@@ -329,6 +333,7 @@ final class ClusterMembership {
                 Coordinator coordinator = coordinator();
                 if (coordinator != null) StopGate.answer(coordinator, query, verdict -> from.send(verdict.frame()));
             }
+            case AbsenceNews news -> absences.heard(news.absences(), coordinator());
             case StopVerdict verdict -> stops.heard(verdict);
             case Announcement announcement ->
                 onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());
@@ -392,6 +397,7 @@ final class ClusterMembership {
             self.loops.main.redirect(from, Refs.DIRECTORY);
         } else {
             coordinator.heartbeat(report);
+            absences.tell(report.node().id(), from, coordinator);
             from.send(new HeartbeatAck(
                             coordinator.term(),
                             self.id(),

@@ -151,6 +151,7 @@ final class HostedGroups {
 
     private void place(ClusterMap map) {
         placed = map;
+        replication.keepTo(map.protocol());
         if (self.holds(Refs.DIRECTORY)) replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup(), map));
         for (ShardEntry shard : map.shards()) {
             if (self.holds(shard.id())) replication.place(shard.id(), Placements.of(shard, map));

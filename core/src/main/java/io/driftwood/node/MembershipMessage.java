@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.directory.Absences;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeSelector;
@@ -161,6 +162,14 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /** From a coordinator to the directory's nodes, and from them to the next coordinator. */
+    record AbsenceNews(Absences absences) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            absences.write(out.code(MembershipMessageType.ABSENCE_NEWS));
+        }
+    }
+
     static MembershipMessage read(Reader in) {
         return switch (MembershipMessageType.read(in)) {
             case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64(), in.string());
@@ -177,6 +186,7 @@ sealed interface MembershipMessage extends MessageBody {
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
+            case ABSENCE_NEWS -> new AbsenceNews(Absences.read(in));
             case REPLACED -> new Replaced(Succession.read(in), in.bool(), in.list(Reader::string));
         };
     }

@@ -20,7 +20,8 @@ enum MembershipMessageType implements Coded {
     VOTERS_REPLY(11),
     STOP_QUERY(12),
     STOP_VERDICT(13),
-    REPLACED(20);
+    REPLACED(20),
+    ABSENCE_NEWS(30);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

@@ -92,6 +92,12 @@ final class NodeLoop implements LoopView {
         self.storage().whenDurable(self.storage().position(), task);
     }
 
+    /** See {@link Replication#sayFarewell}. */
+    void sayFarewell(Runnable said) {
+        if (groups == null) said.run();
+        else groups.replication.sayFarewell(said);
+    }
+
     /** Closes its members, and runs the task once its log has come to rest. */
     void end(Runnable atRest) {
         withMembers(Replication::close);

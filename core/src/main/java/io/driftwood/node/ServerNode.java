@@ -54,6 +54,9 @@ public final class ServerNode implements Actor {
     /** How many ticks a graceful stop waits for other members to take the lead. */
     private static final int HAND_OVER_TICKS = 60;
 
+    /** How many election timeouts it then waits for its farewells to be heard. */
+    private static final int FAREWELL_ELECTIONS = 4;
+
     private final NodeContext self;
     private final ClusterMembership membership;
     private @Nullable CopyGate gate;
@@ -292,16 +295,26 @@ public final class ServerNode implements Actor {
         return busy;
     }
 
-    /** Hands away all that this node leads, so that stopping it fails no call, and lets its groups drop absent members (R9). It gives up after a few seconds. */
+    /** Hands away all that this node leads, so that stopping it fails no call, and has its members say farewell (R10). It gives up after a few seconds. */
     public void stopGracefully(Runnable done) {
         stopping = true;
         self.loops.tellMembers(Replication::transferLeaderships);
         int[] steps = {2};
         Runnable step = () -> {
-            if (--steps[0] == 0) done.run();
+            if (--steps[0] == 0) sayFarewell(done);
         };
         membership.stops.announceStop(step);
         awaitHandOver(HAND_OVER_TICKS, step);
+    }
+
+    private void sayFarewell(Runnable done) {
+        boolean[] isDone = {false};
+        Runnable once = () -> {
+            if (!isDone[0]) done.run();
+            isDone[0] = true;
+        };
+        self.loop.schedule(FAREWELL_ELECTIONS * self.settings.replication().electionNs(), once);
+        self.loops.awaitAll(NodeLoop::sayFarewell, once);
     }
 
     /** Tells why those nodes can't all be stopped now, or nothing if they can. With null it is of this node. */

@@ -13,6 +13,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Site;
+import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +29,12 @@ class ZoneOutageTest {
     private static final int NODES = 6;
 
     private static TestCluster cluster(long seed) {
+        return cluster(seed, VersionRange.SPOKEN);
+    }
+
+    private static TestCluster cluster(long seed, VersionRange versions) {
         TestCluster cluster = new TestCluster(seed);
+        cluster.versions = versions;
         cluster.settings = DirectorySettings.DEFAULT;
         for (int n = 1; n <= NODES; n++) start(cluster, n);
         assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
@@ -64,6 +70,7 @@ class ZoneOutageTest {
     private static void assertNoZoneHasAMajority(TestCluster cluster) {
         for (ServerNode node : cluster.nodes()) {
             for (MemberStatus member : node.members()) {
+                if (!isPlacedInEveryZone(node.map(), member.group())) continue;
                 List<String> zones = member.voters().stream()
                         .map(voter -> Objects.requireNonNull(node.map().node(voter))
                                 .site()
@@ -73,6 +80,18 @@ class ZoneOutageTest {
                     assertTrue(2 * Collections.frequency(zones, zone) <= zones.size(), member::toString);
             }
         }
+    }
+
+    /** After the grace period, a group is repaired in the two zones that are left. */
+    private static boolean isPlacedInEveryZone(ClusterMap map, int id) {
+        return map.groups()
+                        .filter(group -> group.id() == id)
+                        .flatMapToInt(group -> IntStream.of(group.nodes()))
+                        .mapToObj(node ->
+                                Objects.requireNonNull(map.node(node)).site().zone())
+                        .distinct()
+                        .count()
+                == 3;
     }
 
     private static boolean isEveryGroupLed(TestCluster cluster) {
@@ -118,7 +137,17 @@ class ZoneOutageTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void whileAZoneIsDownEachOtherNodeCanRestart(int seed) {
-        try (TestCluster cluster = cluster(seed)) {
+        restartEachBesideADeadZone(seed, VersionRange.SPOKEN);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItCanWhileAProtocolWithoutFarewellsIsInForce(int seed) {
+        restartEachBesideADeadZone(seed, new VersionRange(VersionRange.FIRST, VersionRange.FIRST));
+    }
+
+    private static void restartEachBesideADeadZone(int seed, VersionRange versions) {
+        try (TestCluster cluster = cluster(seed, versions)) {
             kill(cluster, zone(seed % 3));
             cluster.run(seed % 2 * 3000L * MS);
             for (int i = 0; i < NODES; i++) {
@@ -132,6 +161,62 @@ class ZoneOutageTest {
             start(cluster, zone(seed % 3));
             assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
             assertTrue(map(cluster).groups().allMatch(group -> group.suspended().length == 0));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileAZoneIsCutOffEachOtherNodeCanRestart(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            int[] others = IntStream.rangeClosed(1, NODES)
+                    .filter(n -> n % 3 != seed % 3)
+                    .toArray();
+            for (int away : zone(seed % 3)) for (int n : others) cluster.cut("n" + away, "n" + n);
+            cluster.run(seed % 2 * 3000L * MS);
+            for (int i = 0; i < others.length; i++) {
+                int n = others[(i + seed / 3) % others.length];
+                stop(cluster, n);
+                cluster.run(cluster.random.nextLong(3000 * MS));
+                start(cluster, n);
+                awaitService(cluster);
+            }
+            cluster.heal();
+            cluster.run(3000 * MS);
+            assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aMemberThatWasOnlyPausedStandsInForOneThatIsStopped(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            long pauseNs = (seed < 6 ? 5000 : 25_000) * MS;
+            for (int n : zone(seed % 3)) cluster.pause("n" + n, pauseNs);
+            stop(cluster, zone((seed + 1) % 3)[seed % 2]);
+            cluster.run(pauseNs);
+            awaitService(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theGracePeriodOfAZoneOutlastsItsCoordinators(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            kill(cluster, zone(seed % 3));
+            long crashAtMs = cluster.nowMs() + 33_000;
+            cluster.run(8000 * MS);
+            for (int restarts = 0; restarts < 2; restarts++) {
+                int coordinator = Integer.parseInt(cluster.coordinator().substring(1));
+                stop(cluster, coordinator);
+                cluster.run(3000 * MS);
+                start(cluster, coordinator);
+                awaitService(cluster);
+            }
+            cluster.run((crashAtMs - cluster.nowMs()) * MS);
+            int victim = zone((seed + 1 + seed / 6) % 3)[seed % 2];
+            kill(cluster, victim);
+            start(cluster, victim);
+            awaitService(cluster);
         }
     }
 

@@ -11,6 +11,7 @@ import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.Excuse;
+import io.driftwood.raft.message.FarewellMessage;
 import io.driftwood.raft.message.IncarnationReplyMessage;
 import io.driftwood.raft.message.InstallSnapshotMessage;
 import io.driftwood.raft.message.RaftHeader;
@@ -18,6 +19,7 @@ import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.message.TestifiedReportMessage;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.Reader;
@@ -124,6 +126,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         note("takes a new identity: " + why);
         leave();
         shared.sender().setIdentity(context.newIdentity());
+        shared.vouching().became(identity());
     }
 
     private void leave() {
@@ -136,7 +139,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** R1: an identity that has acknowledged a log keeps it, so this one ends. */
     private void setAsideAsDamaged(String why) {
         newIncarnation("its copy is damaged");
-
+        shared.vouching().lostCopy();
         log.remember(log.committed());
         applier.close();
         log.setAsideAsLost(why, identity().incarnation());
@@ -193,16 +196,16 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (isAddressee(header)) fence(header.epoch());
         comparePasts(header, query.committed());
         if (recovery != null) recovery.queriedBy(header.from().node());
-        shared.sender().send(header.from(), new RecoveryReportMessage(placement(), query.sentNs(), report()));
+        shared.sendReport(header.from(), new RecoveryReportMessage(placement(), query.sentNs(), report()));
     }
 
-    void receiveReport(RaftHeader header, RecoveryReportMessage answer) {
+    void receiveReport(RaftHeader header, TestifiedReportMessage message) {
         if (!isAddressee(header)) return;
         fence(header.epoch());
-        comparePasts(header, answer.report().committed());
+        comparePasts(header, message.answer().report().committed());
         // Either may have ended the identity that asked, and then its recovery has ended too. So has a leader's first
         // append in this same turn, and the reports from before it would have this member leave again.
-        if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
+        if (recovery != null && followedLeader() == null) recovery.reported(message);
     }
 
     void excuse(long incarnation, Excuse next) {
@@ -249,7 +252,10 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     private void receiveInEpoch(RaftHeader header, Reader in) {
         switch (header.type()) {
+            case FAREWELL -> shared.receiveFarewell(header, FarewellMessage.read(in));
+            case FAREWELL_ACK -> {}
             case RECOVERY_VOTE -> {
+                shared.vouching().voted(header.term());
                 if (role instanceof Recovering recovering) recovering.vote(header);
             }
             case RECOVERY_VOTE_GRANTED -> {
@@ -307,6 +313,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     private void seekLeader() {
         if (isElected() || followedLeader() != null) {
+            if (context.clock().isTick()) shared.vouching().tickWithLeader();
             recovery = null;
             excuse = null;
             return;
@@ -316,6 +323,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         Configuration agreed = spell.won();
         if (agreed != null) {
             note("has the latest log, and recovers the group from entry " + log.lastIndex());
+            shared.vouching().voted(log.term());
             log.keepFor(identity().incarnation());
             RaftPeer peer = new RaftPeer(shared);
             peer.consensus().lead();

@@ -4,8 +4,14 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.FarewellAckMessage;
+import io.driftwood.raft.message.FarewellMessage;
 import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.message.TestifiedReportMessage;
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.raft.recovery.Vouching;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +26,7 @@ final class MemberContext {
     private final RaftLog log;
     private final Applier applier;
     private final MemberSender sender;
+    private final Vouching vouching;
     private @Nullable GroupPlacement placement;
     private boolean avoidsLeading;
     private int nodeWithOtherPast;
@@ -31,6 +38,7 @@ final class MemberContext {
         log = new RaftLog(group, context.storage(), context.cache());
         applier = new Applier(context, log, machines);
         sender = new MemberSender(context.sender(), group, log, identity);
+        vouching = new Vouching(identity, context.clock());
     }
 
     int group() {
@@ -53,11 +61,28 @@ final class MemberContext {
         return sender;
     }
 
+    Vouching vouching() {
+        return vouching;
+    }
+
+    /** R10. A member whose own node is stopping would be no use as a sponsor, so it does not answer. */
+    void receiveFarewell(RaftHeader header, FarewellMessage farewell) {
+        vouching.heard(header, farewell);
+        if (!avoidsLeading) sender.send(header.from(), new FarewellAckMessage(farewell.isToSponsor()));
+    }
+
+    void sendReport(Identity to, RecoveryReportMessage answer) {
+        sender.send(
+                to,
+                context.testifies().getAsBoolean() ? new TestifiedReportMessage(answer, vouching.testimony()) : answer);
+    }
+
     FullRestartRecovery newRecovery(FullRestartRecovery.Seeker member) {
         return new FullRestartRecovery(
                 member,
                 log,
                 sender,
+                vouching,
                 context.clock(),
                 () -> context.awaitsWitness().test(group));
     }

@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
  * @param catchUp the rate of what is sent to members that are far behind
  * @param marksFoundings see {@link Replication#markFoundings}
  * @param savesPackets see {@link Replication#savePackets}
+ * @param testifies see {@link Replication#FAREWELLS_SINCE}
  * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
 record RaftContext(
@@ -37,6 +38,7 @@ record RaftContext(
         Packer packer,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
+        BooleanSupplier testifies,
         IntPredicate awaitsWitness) {
     int node() {
         return process.node();

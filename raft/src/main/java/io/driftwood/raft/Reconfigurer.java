@@ -9,6 +9,7 @@ import io.driftwood.raft.message.IncarnationQueryMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,7 +137,8 @@ final class Reconfigurer {
             // R4: a restarted member is a new one. Its old identity can never vote again, so dropping it costs nothing.
             Identity successor = progress.successor();
             if (successor != null
-                    && (!progress.isVoter() || configuration.voters().size() > 2))
+                    && (!progress.isVoter()
+                            || (configuration.voters().size() > 2 && restAreAnswering(leader, progress))))
                 return wanted ? configuration.withLearner(successor) : configuration.without(node);
         }
         Progress suspended = nextSuspended(leader);
@@ -153,6 +155,11 @@ final class Reconfigurer {
                 return configuration.withLearner(newcomer);
         }
         return null;
+    }
+
+    /** A change that can't be committed would only leave the recovery that must follow with fewer voters to count on (R10). */
+    private boolean restAreAnswering(Leader leader, Progress leaving) {
+        return isMajorityWithout(leader, leaving, Progress::isAnswering);
     }
 
     /** R9. The order is the directory's, which keeps each configuration on the way from having a majority in one zone. */
@@ -184,8 +191,12 @@ final class Reconfigurer {
     }
 
     private boolean canDoWithout(Leader leader, Progress leaving) {
+        return isMajorityWithout(leader, leaving, this::isCaughtUp);
+    }
+
+    private boolean isMajorityWithout(Leader leader, Progress leaving, Predicate<Progress> counts) {
         long staying = leader.followers().stream()
-                .filter(progress -> progress != leaving && progress.isVoter() && isCaughtUp(progress))
+                .filter(progress -> progress != leaving && progress.isVoter() && counts.test(progress))
                 .count();
         return 1 + staying > (log.configuration().voters().size() - 1) / 2;
     }

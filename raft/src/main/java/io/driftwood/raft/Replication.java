@@ -8,12 +8,14 @@ import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.Excuse;
+import io.driftwood.raft.message.FarewellAckMessage;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReport;
-import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.message.TestifiedReportMessage;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.DiskBudget;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * All of one node's members: a multi-Raft, whose groups share a log, a clock and their packets. It is used on the node's loop.
  */
 public final class Replication {
+    /** The first version of the protocol in which members say farewell, and testify (R10). */
+    public static final int FAREWELLS_SINCE = 10;
+
     /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each, if its states are small. */
     private static final int MAX_ENTRIES = 1 << 19;
 
@@ -64,6 +69,11 @@ public final class Replication {
     private boolean avoidsLeading;
     private boolean marksFoundings;
     private boolean savesPackets;
+    private boolean saysFarewell;
+
+    /** By group, once the members have ended their identities. From then on they take part in nothing. */
+    private @Nullable SortedMap<Integer, FarewellSender> farewells;
+
     private IntPredicate awaitsWitness = _ -> false;
 
     /**
@@ -94,6 +104,7 @@ public final class Replication {
                 new Packer(),
                 () -> marksFoundings,
                 () -> savesPackets,
+                () -> saysFarewell,
                 group -> awaitsWitness.test(group));
         newMachine = machines;
         storage.noteStart(self.incarnation());
@@ -210,6 +221,11 @@ public final class Replication {
         savesPackets = saves;
     }
 
+    /** Says which version of the protocol is in force. */
+    public void keepTo(int protocol) {
+        saysFarewell = protocol >= FAREWELLS_SINCE;
+    }
+
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
     public @Nullable GroupPlacement placement(int group) {
         return placements.get(group);
@@ -220,15 +236,21 @@ public final class Replication {
         context.clock().look();
         RaftHeader header = headers.read(body);
         if (header.from().node() == context.node()) return;
+        if (farewells != null) {
+            FarewellSender farewell = farewells.get(group);
+            if (farewell != null && header.type() == RaftMessageType.FAREWELL_ACK)
+                farewell.answered(header, FarewellAckMessage.read(body));
+            return;
+        }
         switch (header.type()) {
             case RECOVERY_QUERY -> {
                 RecoveryQueryMessage query = RecoveryQueryMessage.read(body);
                 Member member = addressee(group, header, query.placement());
                 if (member != null) member.receiveQuery(header, query);
             }
-            case RECOVERY_REPORT -> {
-                RecoveryReportMessage report = RecoveryReportMessage.read(header, body);
-                Member member = addressee(group, header, report.placement());
+            case RECOVERY_REPORT, TESTIFIED_REPORT -> {
+                TestifiedReportMessage report = TestifiedReportMessage.read(header, body);
+                Member member = addressee(group, header, report.answer().placement());
                 if (member != null) member.receiveReport(header, report);
             }
             case EXCUSE -> excuseHere(group, header.to(), Excuse.read(body));
@@ -272,7 +294,9 @@ public final class Replication {
         context.clock().beginTurn();
         boolean more = false;
         for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
-        for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
+        if (farewells == null)
+            for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
+        else if (context.clock().isTick()) farewells.values().forEach(FarewellSender::send);
         context.storage().flush(); // Followers apply while the disk works.
         if (context.clock().isTick()) {
             context.storage().watch();
@@ -369,6 +393,17 @@ public final class Replication {
     public void transferLeaderships() {
         avoidsLeading = true;
         members.forEach(Member::avoidLeading);
+    }
+
+    /** R10. The last step of a graceful stop. Runs the task once every farewell has been heard, which may be never. */
+    public void sayFarewell(Runnable done) {
+        context.clock().look();
+        if (saysFarewell && farewells == null) {
+            farewells = new TreeMap<>();
+            for (Member member : members) farewells.put(member.id(), new FarewellSender(member, context.sender()));
+        }
+        if (farewells == null || farewells.values().stream().allMatch(FarewellSender::isDone)) done.run();
+        else context.loop().schedule(context.settings().heartbeatNs() / 8, () -> sayFarewell(done));
     }
 
     /** K2. Has the member here write a checkpoint at its group's next cut, in place of any that was expected before. Null if there is no member. */

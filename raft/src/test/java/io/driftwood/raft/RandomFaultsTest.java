@@ -10,19 +10,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One group under dense faults and moves, then healed. {@code -Dseeds=N} runs more, and {@code -Dfrom=S} others. */
 @Slow
 class RandomFaultsTest {
     private static final int NODES = 7;
 
-    @Test
-    void nothingIsLostAndItRecovers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsLostAndItRecovers(boolean withFarewells) {
         int from = Integer.getInteger("from", 0);
         for (int seed = from; seed < from + Integer.getInteger("seeds", 60); seed++) {
             try {
-                new Run(seed).run();
+                new Run(seed).run(withFarewells);
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
             }
@@ -44,11 +46,12 @@ class RandomFaultsTest {
             for (TestNode node : cluster.nodes) oldDisks.add(node.copyOfDisk());
         }
 
-        void run() {
+        void run(boolean withFarewells) {
             for (int step = 0; step < 60; step++) {
                 if (losesNodes && (step == 15 || step == 40)) loseNodes();
                 if (losesNodes && (step == 25 || step == 50)) welcomeBack();
                 fault(cluster.node(1 + cluster.random.nextInt(NODES)));
+                if (withFarewells && cluster.random.nextBoolean()) restartAMember();
                 gone.forEach(TestNode::crash);
                 if (!gone.isEmpty() && cluster.random.nextBoolean()) cluster.recoverWithout(silent());
                 cluster.run(1 + cluster.random.nextInt(cluster.random.nextBoolean() ? 30 : 900));
@@ -67,6 +70,15 @@ class RandomFaultsTest {
                 History.Machine machine = cluster.node(node).machine();
                 assertEquals(cluster.history.acknowledged, machine == null ? -1 : machine.count);
             }
+        }
+
+        private void restartAMember() {
+            List<Integer> placed = cluster.placement.nodes();
+            TestNode node = cluster.node(placed.get(cluster.random.nextInt(placed.size())));
+            gone.forEach(TestNode::crash);
+            node.stop();
+            if (cluster.random.nextBoolean()) oldDisks.set(node.id - 1, node.copyOfDisk());
+            node.start();
         }
 
         private void fault(TestNode node) {

@@ -69,6 +69,7 @@ final class TestNode {
                     storage,
                     group -> cluster.history.new Machine(group),
                     cluster.settings);
+            replication.keepTo(Replication.FAREWELLS_SINCE);
         }
 
         void run(Runnable task) {
@@ -196,6 +197,14 @@ final class TestNode {
     void kill() {
         crash();
         for (TestNode other : cluster.nodes) other.deliver(replication -> replication.disconnected(other.links[id]));
+    }
+
+    /** Says farewell, and dies once that has been heard, or after a second. */
+    void stop() {
+        boolean[] isHeard = {process == null};
+        deliver(replication -> replication.sayFarewell(() -> isHeard[0] = true));
+        cluster.runUntil(1000, () -> isHeard[0]);
+        kill();
     }
 
     void start() {

@@ -47,7 +47,8 @@ record SeedPlan(
         for (FaultKind fault : FaultKind.values()) {
             // These go with the kind before them. A draw of their own would change the plan of every seed that a test
             // names.
-            if (fault != FaultKind.LOST_END && fault != FaultKind.FOUNDING) drawn = random.chance(percent);
+            if (fault != FaultKind.LOST_END && fault != FaultKind.FOUNDING && fault != FaultKind.STOP_BESIDE_ABSENCE)
+                drawn = random.chance(percent);
             if (allowed.contains(fault) && (drawn || allowed.size() <= 3)) faults.add(fault);
         }
         var plan = new SeedPlan(

@@ -142,6 +142,7 @@ public final class Simulation {
         if (upgrade != null) roll(upgrade);
         if (plan.faults().contains(FaultKind.CLEAN_OUTAGE)) cleanOutage();
         playADiskScene();
+        if (plan.faults().contains(FaultKind.STOP_BESIDE_ABSENCE)) stopBesideAnAbsence();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
         if (plan.faults().contains(FaultKind.PROGRAM_HALF_CUT)) halfCut(FaultKind.PROGRAM_HALF_CUT, "a shard");
         if (plan.faults().contains(FaultKind.PROGRAM_COORDINATOR_CUT))
@@ -266,6 +267,15 @@ public final class Simulation {
         await("the cluster does not repair itself", injector::isRepaired);
         if (world.violation() == null) injector.diskScenes().playOneOf(scenes);
         heal();
+    }
+
+    private void stopBesideAnAbsence() {
+        await("the cluster does not repair itself", injector::isRepaired);
+        if (world.violation() == null) injector.stopScenes().playOne();
+        heal();
+        await(
+                "a member that was away is not taken back",
+                () -> injector.isRepaired() && cluster.map().groups().allMatch(group -> group.suspended().length == 0));
     }
 
     private void loseMajority() {

@@ -108,7 +108,7 @@ class FailoverTripsTest {
         world.runFor(100 * MS);
         Runnable letHear = net.stall(frame -> is(frame, RaftMessageType.APPEND));
         // A member that has no leader also asks the others about one, in time.
-        net.drop(frame -> is(frame, RaftMessageType.RECOVERY_REPORT));
+        net.drop(frame -> is(frame, RaftMessageType.TESTIFIED_REPORT));
         List<FrameInFlight> appends = record(frame -> is(frame, RaftMessageType.APPEND) && frame.from() != old);
         List<FrameInFlight> writes = record(frame -> frame.type() == MessageType.WRITE && frame.to() != old);
         assertTrue(world.runUntil(() -> !appends.isEmpty(), SECOND));

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,15 +70,35 @@ class RecoverCommandTest {
 
     @Test
     void allAreStoppedAndOneNeverReturns(@TempDir Path directory) {
-        var driftwood = new Commands(directory);
-        try (LocalCluster cluster = start(directory);
-                var counters = new Counters(cluster)) {
-            // Node 3 is paused meanwhile, so that no majority is left to drop a stopped member from its groups (R9).
+        checkThatNoSalvageIsNeeded(directory, cluster -> {
             cluster.stop(1);
             cluster.pause(3);
             cluster.stop(2);
             cluster.resume(3);
             cluster.stop(3);
+        });
+    }
+
+    @Test
+    void allAreStoppedAtOnceAndOneNeverReturns(@TempDir Path directory) {
+        checkThatNoSalvageIsNeeded(directory, cluster -> {
+            List<CompletableFuture<Void>> stops = new ArrayList<>();
+            for (int number : List.of(1, 2, 3))
+                stops.add(CompletableFuture.runAsync(() -> cluster.stop(number), Thread::startVirtualThread));
+            stops.forEach(CompletableFuture::join);
+        });
+    }
+
+    @Test
+    void allAreStoppedInTurnAndTheLastNeverReturns(@TempDir Path directory) {
+        checkThatNoSalvageIsNeeded(directory, cluster -> List.of(1, 2, 3).forEach(cluster::stop));
+    }
+
+    private static void checkThatNoSalvageIsNeeded(Path directory, Consumer<LocalCluster> stopAll) {
+        var driftwood = new Commands(directory);
+        try (LocalCluster cluster = start(directory);
+                var counters = new Counters(cluster)) {
+            stopAll.accept(cluster);
             cluster.start(1);
             cluster.start(2);
             cluster.addNode();

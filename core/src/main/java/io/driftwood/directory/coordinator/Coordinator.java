@@ -2,6 +2,7 @@ package io.driftwood.directory.coordinator;
 
 import static io.driftwood.wire.Invariants.check;
 
+import io.driftwood.directory.Absences;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.DirectoryRecord;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
+/** One term as the coordinator. Only its {@link Absences} outlive the term: the next leader hears all else again. */
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final int MAX_GROUPS_NAMED = 8;
@@ -193,6 +194,14 @@ public final class Coordinator {
     public void heartbeat(NodeReport report) {
         editor.heard(report);
         slowNodes.heard(report);
+    }
+
+    public Absences absences() {
+        return new Absences(term(), 0, liveness.absentees());
+    }
+
+    public void inherit(Absences earlier) {
+        if (earlier.term() < term()) liveness.inherit(earlier);
     }
 
     /** R2. A deposed coordinator's map could lack a shard. */

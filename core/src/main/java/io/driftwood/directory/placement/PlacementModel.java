@@ -266,7 +266,7 @@ final class PlacementModel {
     final GroupModel directory;
     final NodeObservations seen;
     private final Map<Integer, NodeModel> byId = new HashMap<>();
-    private final ClusterMap base;
+    final ClusterMap base;
     private long usableBytes;
     private int highestShard;
 

@@ -4,6 +4,7 @@ import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
+import io.driftwood.raft.Replication;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,8 +17,9 @@ import java.util.stream.IntStream;
  * is on both the other disks, and either of those nodes can restart.
  *
  * <ol>
- *   <li>An absent member is suspended if one more loss would stop the group, and a partner is about to stop or the grace period is over.
- *       To do it sooner would be worse than never: a member that was only paused could not then stand in for one that dies.
+ *   <li>An absent member is suspended if one more loss would stop the group, and the grace period is over. To do it sooner would
+ *       be worse than never: a member that was only paused could not then stand in for one that dies or stops.
+ *   <li>While a version of the protocol without farewells (R10) is in force, it is also suspended if a partner is about to stop.
  *   <li>If one zone would have a majority of the rest, members there are suspended too, until it does not.
  *   <li>They are dropped one at a time, from whichever zone has the most, so that no zone has a majority on the way.
  *   <li>A suspension ends when the node is heard again. It has kept its copy, and rejoins as a learner.
@@ -30,10 +32,12 @@ final class Suspensions {
     private final NodeObservations seen;
     private final GroupModel group;
     private final List<NodeModel> all;
+    private final boolean hasFarewells;
 
     private Suspensions(PlacementModel model, GroupModel group) {
         this.group = group;
         seen = model.seen;
+        hasFarewells = model.base.protocol() >= Replication.FAREWELLS_SINCE;
         all = model.membersAndVoters(group);
     }
 
@@ -48,8 +52,11 @@ final class Suspensions {
         List<NodeModel> present =
                 staying.stream().filter(node -> !seen.isAbsent(node.id())).toList();
         if (present.stream().filter(group::votes).count() >= MIN_VOTERS) {
-            long stopping =
-                    present.stream().filter(node -> seen.isStopping(node.id())).count();
+            long stopping = hasFarewells
+                    ? 0
+                    : present.stream()
+                            .filter(node -> seen.isStopping(node.id()))
+                            .count();
             long left = present.stream().filter(group::votes).count() - Math.max(1, stopping);
             if (2 * left <= Math.max(group.voters.length, staying.size()))
                 staying.removeIf(node -> stopping > 0 ? seen.isAbsent(node.id()) : seen.isLongAbsent(node.id()));

@@ -27,7 +27,10 @@ public enum RaftMessageType implements Coded {
     RECOVERY_VOTE(16),
     RECOVERY_VOTE_GRANTED(17),
     EXCUSE(18),
-    NO_ROOM(19);
+    NO_ROOM(19),
+    FAREWELL(20),
+    FAREWELL_ACK(21),
+    TESTIFIED_REPORT(22);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 

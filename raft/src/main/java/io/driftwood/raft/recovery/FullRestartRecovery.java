@@ -10,6 +10,8 @@ import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.RecoveryVoteMessage;
+import io.driftwood.raft.message.TestifiedReportMessage;
+import io.driftwood.raft.message.Testimony;
 import io.driftwood.raft.pacing.TurnClock;
 import java.util.List;
 import java.util.TreeMap;
@@ -81,12 +83,14 @@ public final class FullRestartRecovery {
 
     private final Seeker member;
     private final MemberSender sender;
+    private final Vouching vouching;
     private final TurnClock clock;
     private final BooleanSupplier awaitsWitness;
     private final int self;
     private final RaftLog log;
     private final long startedNs;
     private final TreeMap<Integer, RecoveryReport> reports = new TreeMap<>();
+    private final TreeMap<Integer, Testimony> testimonies = new TreeMap<>();
     private final TreeMap<Integer, Long> askedNs = new TreeMap<>();
     private final TreeMap<Integer, Long> queriedByNs = new TreeMap<>();
     private @Nullable RecoveryDecision decision;
@@ -100,11 +104,17 @@ public final class FullRestartRecovery {
             long term, Configuration configuration, TreeMap<Integer, Identity> unanswered, long endsNs) {}
 
     public FullRestartRecovery(
-            Seeker member, RaftLog log, MemberSender sender, TurnClock clock, BooleanSupplier awaitsWitness) {
+            Seeker member,
+            RaftLog log,
+            MemberSender sender,
+            Vouching vouching,
+            TurnClock clock,
+            BooleanSupplier awaitsWitness) {
         this.awaitsWitness = awaitsWitness;
         this.member = member;
         this.log = log;
         this.sender = sender;
+        this.vouching = vouching;
         this.clock = clock;
         self = sender.identity().node();
         startedNs = clock.nowNs();
@@ -151,6 +161,7 @@ public final class FullRestartRecovery {
         askedNs.values().removeIf(atNs -> atNs < staleNs);
         queriedByNs.values().removeIf(atNs -> atNs < staleNs);
         reports.keySet().retainAll(askedNs.keySet());
+        testimonies.keySet().retainAll(askedNs.keySet());
         judge();
         TreeSet<Integer> nodes = new TreeSet<>(log.possibleMembers());
         nodes.addAll(queriedByNs.keySet());
@@ -169,11 +180,15 @@ public final class FullRestartRecovery {
         queriedByNs.put(node, clock.nowNs());
     }
 
-    /** Takes the answer to a query that was sent at that time, by our own clock. */
-    public void reported(long sentNs, RecoveryReport report) {
+    /** Takes the answer to a query of this member's. */
+    public void reported(TestifiedReportMessage message) {
+        long sentNs = message.answer().sentNs();
+        RecoveryReport report = message.answer().report();
         if (sentNs < askedNs.getOrDefault(report.node(), startedNs) || report.node() == self) return;
         askedNs.put(report.node(), sentNs);
         reports.put(report.node(), report);
+        testimonies.put(report.node(), message.testimony());
+        vouching.met(report);
         if (candidacy != null) {
             Identity asked = candidacy.unanswered.get(report.node());
             if (asked != null
@@ -186,6 +201,7 @@ public final class FullRestartRecovery {
     private void judge() {
         RecoveryReport own = member.report();
         reports.put(self, own);
+        testimonies.put(self, vouching.testimony());
         decision = null;
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
@@ -196,7 +212,7 @@ public final class FullRestartRecovery {
             }
             return;
         }
-        RecoveryDecision found = RecoveryDecision.of(reports, member.fenceEpoch(), member.placement());
+        RecoveryDecision found = RecoveryDecision.of(reports, testimonies, member.fenceEpoch(), member.placement());
         decision = found;
         if (!found.isReady()) return;
         if (!found.needed().contains(self) || RecoveryDecision.canElect(reports, member.fenceEpoch())) return;

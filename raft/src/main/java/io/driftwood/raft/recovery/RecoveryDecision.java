@@ -11,6 +11,7 @@ import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.message.Excuse;
 import io.driftwood.raft.message.RecoveryReport;
+import io.driftwood.raft.message.Testimony;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -35,9 +36,18 @@ public record RecoveryDecision(
     /** @param epoch the highest that has been heard of */
     public static RecoveryDecision of(
             Map<Integer, RecoveryReport> reports, int epoch, @Nullable GroupPlacement placement) {
+        return of(reports, Map.of(), epoch, placement);
+    }
+
+    /** The same, of members that are running, and so can testify (R10). */
+    static RecoveryDecision of(
+            Map<Integer, RecoveryReport> reports,
+            Map<Integer, Testimony> testimonies,
+            int epoch,
+            @Nullable GroupPlacement placement) {
         RecoveryReport best = Collections.max(
                 reports.values(), RecoveryReport.BY_LOG.thenComparing(RecoveryReport::node, Comparator.reverseOrder()));
-        return new Inquiry(reports, best, epoch, placement).decide();
+        return new Inquiry(reports, best, epoch, placement).decide(testimonies);
     }
 
     boolean isReady() {
@@ -76,7 +86,7 @@ public record RecoveryDecision(
             int epoch,
             @Nullable GroupPlacement placement) {
 
-        RecoveryDecision decide() {
+        RecoveryDecision decide(Map<Integer, Testimony> testimonies) {
             SortedSet<Integer> needed = needed();
             List<Integer> silent =
                     needed.stream().filter(node -> !reports.containsKey(node)).toList();
@@ -84,15 +94,25 @@ public record RecoveryDecision(
             String obstacle = obstacle(lost);
             if ((silent.isEmpty() && obstacle.isEmpty()) || canElect(reports, epoch))
                 return new RecoveryDecision(best, needed, silent, obstacle, Outlook.NEEDS_NOTHING);
-            String doubt = doubt(lost);
+            List<Integer> proven = new ProvenCopies(testimonies, lost.configurations()).among(reports.values());
+            String doubt = doubt(lost, proven);
             if (!doubt.isEmpty()) return new RecoveryDecision(best, needed, silent, obstacle, Outlook.mayLose(doubt));
             String unknown = unknownPlacement();
             if (!unknown.isEmpty()) return new RecoveryDecision(best, needed, silent, unknown, Outlook.NEEDS_NOTHING);
             if (successor() == null) return new RecoveryDecision(best, needed, silent, obstacle, Outlook.NEEDS_EPOCH);
-            if (needed.stream().noneMatch(node -> excuses(node, silent)))
+            boolean isProved = obstacle.isEmpty() && suffice(proven, lost);
+            if (!isProved && needed.stream().noneMatch(node -> excuses(node, silent)))
                 return new RecoveryDecision(best, needed, silent, obstacle, Outlook.NEEDS_EXCUSE);
             needed.removeAll(silent);
             return new RecoveryDecision(best, needed, List.of(), "", Outlook.NEEDS_NOTHING);
+        }
+
+        /** R10. Whether nothing can have been committed without one of these, whatever has become of the other disks. */
+        private boolean suffice(List<Integer> proven, LostCopies lost) {
+            List<Integer> others = best.possibleMembers().stream()
+                    .filter(node -> !proven.contains(node))
+                    .toList();
+            return !lost.with(others).areMajority();
         }
 
         /** The excuse counts only if its identity takes part, since the recovery then needs that identity's vote. */
@@ -154,7 +174,7 @@ public record RecoveryDecision(
         }
 
         /** Why the best log may lack a committed entry, though no disk is old; or empty, if it is proved not to. */
-        private String doubt(LostCopies lost) {
+        private String doubt(LostCopies lost, List<Integer> proven) {
             if (best.isEmpty()) return Outlook.NO_DATA.doubt();
             if (best.hasOnlyFoundingState())
                 return "The nodes that are left have only the state that it was founded on.";
@@ -165,6 +185,7 @@ public record RecoveryDecision(
                 return "The logs that are left are of epoch " + best.end().epoch()
                         + ", and it may have gone on in epoch " + epoch + ".";
             List<Integer> doubted = best.possibleMembers().stream()
+                    .filter(node -> !proven.contains(node))
                     .filter(node ->
                             reports.containsKey(node) && reports.get(node).endInDoubt())
                     .toList();

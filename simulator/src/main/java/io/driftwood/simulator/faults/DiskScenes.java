@@ -93,7 +93,7 @@ public final class DiskScenes {
     private boolean replace(Machine machine) {
         machine.crash(true);
         if (cluster.machines().stream().filter(each -> each.node() != null).count() < 3) cluster.addMachine();
-        return runUntil(cluster::isRepaired, REPLACEMENT_NS);
+        return runUntil(world, cluster::isRepaired, REPLACEMENT_NS);
     }
 
     /** S10. No node restarts until all have been damaged, and then all do at once. */
@@ -104,7 +104,7 @@ public final class DiskScenes {
                 if (random.chance(50)) machine.disk().rot();
                 else machine.disk().loseAFile();
             }
-            if (!runUntil(() -> cluster.isRepaired() && couldRestart(machine, before), PATIENCE_NS))
+            if (!runUntil(world, () -> cluster.isRepaired() && couldRestart(machine, before), PATIENCE_NS))
                 world.fail("damage under a running node is not mended", machine + cluster.describe());
         }
         cluster.machines().forEach(machine -> machine.crash(true));
@@ -157,7 +157,7 @@ public final class DiskScenes {
         return true;
     }
 
-    private boolean runUntil(BooleanSupplier goal, long limitNs) {
+    static boolean runUntil(World world, BooleanSupplier goal, long limitNs) {
         for (long endNs = world.nowNs() + limitNs; world.nowNs() < endNs && world.violation() == null; ) {
             world.runFor(100 * MS);
             if (goal.getAsBoolean()) return true;

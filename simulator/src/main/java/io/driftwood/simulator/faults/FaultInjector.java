@@ -274,7 +274,7 @@ public final class FaultInjector {
                     PROGRAM_HALF_CUT,
                     PROGRAM_COORDINATOR_CUT -> strikeProgram(fault, durationNs);
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
-            case SECOND_EMPTY_DISK, FORMER_MEMBERS, UNSEEN_DAMAGE, LOST_END, FOUNDING -> false;
+            case SECOND_EMPTY_DISK, FORMER_MEMBERS, UNSEEN_DAMAGE, LOST_END, STOP_BESIDE_ABSENCE, FOUNDING -> false;
         };
     }
 
@@ -332,6 +332,10 @@ public final class FaultInjector {
 
     public DiskScenes diskScenes() {
         return new DiskScenes(world, random, cluster, askedOperator);
+    }
+
+    public StopScenes stopScenes() {
+        return new StopScenes(world, net, random, cluster, askedOperator);
     }
 
     public LostMajority lostMajority() {

@@ -26,6 +26,8 @@ public enum FaultKind {
     CRASH,
     /** A graceful stop, and a start. */
     RESTART,
+    /** After the storm: a graceful stop while another member of a shard is away. See {@link StopScenes}. */
+    STOP_BESIDE_ABSENCE,
     /** Every node at once. */
     POWER_CUT,
     EMPTY_DISK,
@@ -91,6 +93,7 @@ public enum FaultKind {
                     LOST_MAJORITY,
                     DEPOSED_LEADER,
                     LINK_CUT,
+                    STOP_BESIDE_ABSENCE,
                     FOUNDING -> false;
             default -> !isDiskScene();
         };

@@ -1,0 +1,50 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.Absences;
+import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.node.MembershipMessage.AbsenceNews;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Refs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the nodes' absences from one coordinator to the next, so that a grace period ends however often the directory
+ * changes hands. The coordinator tells the directory's nodes at each heartbeat, and they tell its successor.
+ */
+final class AbsenceMemory {
+    private final NodeContext self;
+    private @Nullable Absences latest;
+    private long heardAtNs;
+
+    AbsenceMemory(NodeContext self) {
+        this.self = self;
+    }
+
+    /** Call it before each heartbeat of this node's. */
+    void passOn(@Nullable Coordinator local) {
+        if (self.map().protocol() < Absences.SINCE) return;
+        long term = local != null ? local.term() : self.routes.term(Refs.DIRECTORY);
+        if (latest != null && latest.term() < term) {
+            var aged = new Absences(latest.term(), self.loop.nanoTime() - heardAtNs, latest.nodes());
+            Link link = self.routes.toNode(self.routes.leader(Refs.DIRECTORY));
+            if (local != null) local.inherit(aged);
+            else if (link != null) link.send(new AbsenceNews(aged).frame());
+        }
+        if (local != null) heard(local.absences(), null);
+    }
+
+    /** Call it with each heartbeat that this node takes as the coordinator. */
+    void tell(int node, Link link, Coordinator local) {
+        if (self.map().protocol() >= Absences.SINCE
+                && self.map().directoryGroup().isOn(node)) link.send(new AbsenceNews(local.absences()).frame());
+    }
+
+    void heard(Absences news, @Nullable Coordinator local) {
+        if (local != null) {
+            local.inherit(news);
+        } else if (latest == null || latest.term() <= news.term()) {
+            latest = news;
+            heardAtNs = self.loop.nanoTime() - news.ageNs();
+        }
+    }
+}

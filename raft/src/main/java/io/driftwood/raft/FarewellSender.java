@@ -1,0 +1,62 @@
+package io.driftwood.raft;
+
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.FarewellAckMessage;
+import io.driftwood.raft.message.FarewellMessage;
+import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftSender;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** R10. Tells the other voters how a stopping member's identity ended. The first to answer is made its one sponsor. */
+final class FarewellSender {
+    private final RaftSender sender;
+    private final int group;
+    private final RaftLog log;
+    private final Identity ended;
+    private final long term;
+    private final LogPosition end;
+    private final List<Identity> unanswered;
+    private @Nullable Identity sponsor;
+
+    /** Ends the member's identity, so that it acknowledges nothing after what it tells of. */
+    FarewellSender(Member member, RaftSender sender) {
+        this.sender = sender;
+        group = member.id();
+        log = member.log();
+        ended = member.identity();
+        member.newIncarnation("its node is stopping");
+        term = log.term();
+        end = log.positionAt(log.lastIndex());
+        unanswered = new ArrayList<>(end.configuration().voters());
+        if (!unanswered.remove(ended)) unanswered.clear();
+        send();
+    }
+
+    void send() {
+        for (Identity voter : unanswered)
+            sender.send(group, ended, voter, term, new FarewellMessage(end, voter.equals(sponsor)));
+    }
+
+    void answered(RaftHeader header, FarewellAckMessage ack) {
+        if (header.to() != ended.incarnation() || !unanswered.contains(header.from())) return;
+        if (sponsor == null) {
+            sponsor = header.from();
+            send();
+        } else if (ack.isFromSponsor() || !sponsor.equals(header.from())) {
+            unanswered.remove(header.from());
+        }
+    }
+
+    /** Whether its successor would find all that it has told of, and have a majority with those that know. */
+    boolean isDone() {
+        int told = end.configuration().voters().size() - unanswered.size();
+        boolean isSponsored = sponsor != null && !unanswered.contains(sponsor);
+        return log.isDurable()
+                && (unanswered.isEmpty()
+                        || (isSponsored && told >= end.configuration().majority()));
+    }
+}

@@ -1,0 +1,184 @@
+package io.driftwood.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.storage.MemoryDisk;
+import io.driftwood.testing.Slow;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R10. The cluster's history fails any test in which a confirmed write is lost, or a read is stale. */
+class FarewellTest {
+    private static Cluster group(long seed, int members) {
+        Cluster cluster = new Cluster(seed, members, members, ReplicationSettings.SMALL);
+        cluster.run(300);
+        return cluster;
+    }
+
+    private static void stop(Cluster cluster, int node) {
+        cluster.node(node).stop();
+        cluster.run(1500);
+    }
+
+    private static void assertWaits(Cluster cluster) {
+        cluster.run(5000);
+        assertNull(cluster.leader());
+    }
+
+    private static void leaveOut(Cluster cluster, int... nodes) {
+        cluster.cuts.clear();
+        for (int node : nodes) cluster.isolate(node);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void eachMemberOfABareMajorityCanRestartInTurn(int members) {
+        Cluster cluster = group(1, members);
+        int majority = members / 2 + 1;
+        for (int node = majority + 1; node <= members; node++) cluster.isolate(node);
+        for (int turn = 0; turn < 12; turn++) {
+            stop(cluster, 1 + turn % majority);
+            cluster.node(1 + turn % majority).start();
+            cluster.awaitWrite();
+            cluster.run(200);
+        }
+        cluster.cuts.clear();
+        cluster.settle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMemberThatIsBackBeforeItsLeaderStepsDownIsTrustedToo(int members) {
+        Cluster cluster = group(1, members);
+        for (int node = members / 2 + 2; node <= members; node++)
+            cluster.node(node).crash();
+        cluster.run(1000);
+        cluster.node(2).stop();
+        cluster.node(2).start();
+        cluster.run(2000);
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void aDiskFromBeforeTheFarewellIsNotTrusted() {
+        Cluster cluster = group(1, 3);
+        MemoryDisk old = cluster.node(1).copyOfDisk();
+        leaveOut(cluster, 2);
+        cluster.run(200);
+        leaveOut(cluster, 3);
+        stop(cluster, 1);
+        cluster.node(1).restartWith(old);
+        assertWaits(cluster);
+        leaveOut(cluster);
+        cluster.awaitWrite();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSnapshotOfAStoppedNodeGoesOnWithOnlyOneOfItsPartners(int first) {
+        Cluster cluster = group(1, 3);
+        cluster.node(1).stop();
+        MemoryDisk snapshot = cluster.node(1).copyOfDisk();
+        int wentOn = 0;
+        for (int partner : List.of(first, 5 - first)) {
+            leaveOut(cluster, 5 - partner);
+            cluster.node(1).restartWith(snapshot);
+            cluster.run(5000);
+            if (cluster.leader() != null) wentOn++;
+        }
+        assertEquals(1, wentOn);
+        leaveOut(cluster);
+        cluster.settle();
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void aFarewellSaysNothingOfASuccessorThatHasBeenAMemberSince() {
+        Cluster cluster = group(1, 3);
+        cluster.node(3).stop();
+        MemoryDisk snapshot = cluster.node(3).copyOfDisk();
+        cluster.node(3).start();
+        cluster.run(500);
+        cluster.settle();
+        leaveOut(cluster, 1);
+        cluster.run(1500);
+        cluster.awaitWrite();
+        leaveOut(cluster, 2);
+        cluster.node(3).restartWith(snapshot);
+        assertWaits(cluster);
+    }
+
+    @Test
+    void aFarewellLapsesOnceTheGroupHasGoneOnWithoutItsMember() {
+        Cluster cluster = group(1, 3);
+        stop(cluster, 3);
+        cluster.run(3000);
+        leaveOut(cluster, 2);
+        cluster.run(1500);
+        cluster.node(3).start();
+        assertWaits(cluster);
+    }
+
+    /** Bare majorities come and go, members stop and crash, and one disk keeps going back to snapshots of its stopped node. */
+    @Slow
+    @Test
+    void stopsCutsAndSnapshotsLoseNothing() {
+        int wentOn = 0;
+        for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
+            try {
+                wentOn += play(group(seed, seed % 2 == 0 ? 3 : 5));
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+            }
+        }
+        assertTrue(wentOn > 0, "no restart beside a cut was followed by a write");
+    }
+
+    private static int play(Cluster cluster) {
+        int members = cluster.nodes.size();
+        TestNode restored = cluster.node(1 + cluster.random.nextInt(members));
+        List<MemoryDisk> snapshots = new ArrayList<>(List.of(restored.copyOfDisk()));
+        int wentOn = 0;
+        for (int step = 0; step < 50; step++) {
+            TestNode node = cluster.random.nextBoolean() ? restored : cluster.node(1 + cluster.random.nextInt(members));
+            switch (cluster.random.nextInt(10)) {
+                case 0, 1, 2, 3 -> {
+                    node.stop();
+                    if (node == restored) snapshots.add(node.copyOfDisk());
+                }
+                case 4, 5 -> restored.restartWith(snapshots.getLast());
+                case 6 -> restored.restartWith(snapshots.get(cluster.random.nextInt(snapshots.size())));
+                case 7 -> cluster.jitterNs = 1L << cluster.random.nextInt(28);
+                default -> heal(cluster);
+            }
+            if (cluster.random.nextBoolean())
+                leaveOut(
+                        cluster,
+                        cluster.random
+                                .ints(1, members + 1)
+                                .distinct()
+                                .limit(members / 2)
+                                .toArray());
+            boolean isBare =
+                    !node.isUp() && !cluster.cuts.isEmpty() && !cluster.cuts.contains(List.of(node.id, node.id));
+            long before = cluster.history.acknowledged;
+            node.start();
+            cluster.run(1 + cluster.random.nextInt(cluster.random.nextBoolean() ? 400 : 2000));
+            if (isBare && cluster.history.acknowledged > before + 50) wentOn++;
+        }
+        heal(cluster);
+        return wentOn;
+    }
+
+    private static void heal(Cluster cluster) {
+        leaveOut(cluster);
+        cluster.jitterNs = 1;
+        cluster.awaitWrite();
+        cluster.settle();
+    }
+}
