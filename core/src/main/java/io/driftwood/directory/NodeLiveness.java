@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.MemberStatus.Role;
+import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,6 +242,24 @@ public final class NodeLiveness implements NodeObservations {
     /** Whether it has reported lately, well or not. */
     public boolean isHeard(int node) {
         return report(node) != null && silentNs(node) < silentAfterNs;
+    }
+
+    /** Whether two nodes are running, and the link between them is known to be silent. */
+    public boolean isLinkDown(int one, int other) {
+        List<Integer> there = relays(one, other);
+        List<Integer> back = relays(other, one);
+        // That one of them has had no answer may only mean that the other has been paused, or has just restarted.
+        return (!there.isEmpty() && !back.isEmpty())
+                || Stream.concat(there.stream(), back.stream()).anyMatch(relay -> relay != Detour.NO_RELAY);
+    }
+
+    private List<Integer> relays(int node, int party) {
+        NodeReport report = report(node);
+        if (report == null || !isHeard(node)) return List.of();
+        return report.detours().stream()
+                .filter(detour -> detour.party() == party)
+                .map(Detour::relay)
+                .toList();
     }
 
     /** Whether every node has reported, or has had the time to. */

@@ -9,6 +9,7 @@ import io.driftwood.node.MembershipMessage.Announcement;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.node.MembershipMessage.HeartbeatAck;
 import io.driftwood.node.MembershipMessage.Introduction;
+import io.driftwood.node.MembershipMessage.LinkProbe;
 import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.Replaced;
 import io.driftwood.node.MembershipMessage.ReportReply;
@@ -36,6 +37,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,7 @@ final class ClusterMembership {
     final SalvageParty salvage;
     final Founder founder;
     private final CommitWitness witness;
+    private final PartnerLinks partners;
     private final AbsenceMemory absences;
     private final NodeContext self;
     private final HostProcess host;
@@ -78,6 +81,7 @@ final class ClusterMembership {
         this.host = host;
         this.observer = observer;
         witness = new CommitWitness(self);
+        partners = new PartnerLinks(self);
         absences = new AbsenceMemory(self);
         heartbeats = new HeartbeatSender(self);
         readiness = new ReadinessGate(self);
@@ -141,7 +145,7 @@ final class ClusterMembership {
                 self.disk.stats(self.loop.nanoTime()),
                 Objects.requireNonNullElse(self.loops.trouble(), ""),
                 self.loops.views().flatMap(view -> view.reports().stream()).toList(),
-                self.router.detours(),
+                Stream.concat(self.router.detours().stream(), partners.silent()).toList(),
                 heartbeats.delays(),
                 self.settings.loops().forShards(),
                 new Build(host.version(), self.offered()));
@@ -157,6 +161,7 @@ final class ClusterMembership {
         }
         if (self.identity().isNone()) warnIfUnformed(now);
         else heartbeatIfDue();
+        partners.tick(now);
         witness.saveIfDue();
         Coordinator coordinator = coordinator();
         if ((coordinator == null && heartbeats.isInTouch()) || !isIntroductionDue(now)) return;
@@ -334,6 +339,7 @@ final class ClusterMembership {
                 if (coordinator != null) StopGate.answer(coordinator, query, verdict -> from.send(verdict.frame()));
             }
             case AbsenceNews news -> absences.heard(news.absences(), coordinator());
+            case LinkProbe probe -> partners.heard(from, probe);
             case StopVerdict verdict -> stops.heard(verdict);
             case Announcement announcement ->
                 onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());

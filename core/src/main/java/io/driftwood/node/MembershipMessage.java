@@ -170,6 +170,14 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /** Between two nodes that share a group, on their own link. See {@link PartnerLinks}. */
+    record LinkProbe(int node, boolean isAnswer) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.LINK_PROBE).i32(node).bool(isAnswer);
+        }
+    }
+
     static MembershipMessage read(Reader in) {
         return switch (MembershipMessageType.read(in)) {
             case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64(), in.string());
@@ -187,6 +195,7 @@ sealed interface MembershipMessage extends MessageBody {
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
             case ABSENCE_NEWS -> new AbsenceNews(Absences.read(in));
+            case LINK_PROBE -> new LinkProbe(in.i32(), in.bool());
             case REPLACED -> new Replaced(Succession.read(in), in.bool(), in.list(Reader::string));
         };
     }

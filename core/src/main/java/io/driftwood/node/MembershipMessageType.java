@@ -21,7 +21,8 @@ enum MembershipMessageType implements Coded {
     STOP_QUERY(12),
     STOP_VERDICT(13),
     REPLACED(20),
-    ABSENCE_NEWS(30);
+    ABSENCE_NEWS(30),
+    LINK_PROBE(31);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

@@ -42,6 +42,30 @@ class StatusUnderCutsTest {
     }
 
     @Test
+    void aLeaderIsNotSafeToStopWhileItsFollowersCannotHearEachOther() {
+        try (TestCluster cluster = TestCluster.of(6)) {
+            for (ClusterStatus.Group shard : cluster.status().shards()) {
+                int one = Math.min(shard.nodes()[1], shard.nodes()[2]);
+                int other = Math.max(shard.nodes()[1], shard.nodes()[2]);
+                cluster.cut(cluster.addressOf(one), cluster.addressOf(other));
+                cluster.run(3000 * MS);
+                String obstacle = cluster.command(AdminCommand.SAFE_TO_STOP, "node " + shard.leader())
+                        .text();
+                assertTrue(obstacle.contains("shard " + shard.id()), obstacle);
+                String problems = cluster.status().problems().toString();
+                assertTrue(problems.contains("between node %d and node %d is down".formatted(one, other)), problems);
+                cluster.heal();
+                cluster.run(4000 * MS);
+                assertEquals(List.of(), cluster.awaitSettled(6).problems());
+                assertEquals(
+                        "",
+                        cluster.command(AdminCommand.SAFE_TO_STOP, "node " + shard.leader())
+                                .text());
+            }
+        }
+    }
+
+    @Test
     void aShardWhoseLeaderOnlyTheCoordinatorCannotHearIsHealthy() {
         try (TestCluster cluster = TestCluster.of(3)) {
             int coordinator = cluster.status().coordinator();

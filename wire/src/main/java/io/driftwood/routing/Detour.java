@@ -9,6 +9,9 @@ import io.driftwood.wire.Writer;
  * @param party a node's id, or a program's negated
  */
 public record Detour(int party, int relay) {
+    /** The party is a node that does not answer on the direct link, and may itself be down. From version 10 of the protocol on. */
+    public static final int NO_RELAY = 0;
+
     public void write(Writer out) {
         out.i32(party).i32(relay);
     }

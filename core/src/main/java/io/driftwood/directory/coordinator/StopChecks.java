@@ -90,13 +90,24 @@ public final class StopChecks {
 
     private boolean keepsMajority(ShardEntry group, List<Integer> voters, List<Integer> stopping) {
         if (voters.stream().noneMatch(stopping::contains)) return true;
-        long serving = liveness.members(group.id()).stream()
+        List<Integer> serving = liveness.members(group.id()).stream()
                 .filter(member -> member.status().caughtUp())
                 .map(MemberReport::node)
                 .filter(node -> voters.contains(node) && !stopping.contains(node))
                 .filter(node -> liveness.stateOf(node) == Liveness.UP && !liveness.isStopping(node))
-                .count();
-        return 2 * serving > voters.size();
+                .toList();
+        return hearEachOther(serving, voters.size() / 2 + 1);
+    }
+
+    /** Whether so many of the nodes all do. One that hears the rest is not enough: its log may be too short to be elected. */
+    private boolean hearEachOther(List<Integer> nodes, int count) {
+        if (count == 0) return true;
+        if (nodes.size() < count) return false;
+        List<Integer> rest = nodes.subList(1, nodes.size());
+        List<Integer> reached = rest.stream()
+                .filter(node -> !liveness.isLinkDown(nodes.getFirst(), node))
+                .toList();
+        return hearEachOther(reached, count - 1) || hearEachOther(rest, count);
     }
 
     private boolean hasYetToDrop(ShardEntry group) {

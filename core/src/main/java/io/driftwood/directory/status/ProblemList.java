@@ -20,8 +20,9 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Slowness;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -177,18 +178,22 @@ final class ProblemList {
 
     /** N6. Each of two nodes may report the same link. */
     private void ofLinks(List<ClusterStatus.Node> nodes) {
-        Set<List<Integer>> named = new HashSet<>();
+        Map<String, Integer> relays = new LinkedHashMap<>();
         for (ClusterStatus.Node node : nodes) {
             NodeReport report = liveness.report(node.id());
             if (report == null || !liveness.isHeard(node.id())) continue;
             for (Detour detour : report.detours()) {
                 int first = Math.min(detour.party(), node.id());
                 int second = Math.max(detour.party(), node.id());
-                if (!named.add(List.of(first, second))) continue;
-                add("The link between " + (first < 0 ? "program " + -first : "node " + first) + " and node " + second
-                        + " is down. They reach each other through node " + detour.relay() + ".");
+                if (liveness.isLinkDown(node.id(), detour.party()))
+                    relays.merge(
+                            (first < 0 ? "program " + -first : "node " + first) + " and node " + second,
+                            detour.relay(),
+                            Math::max);
             }
         }
+        relays.forEach((ends, relay) -> add("The link between " + ends + " is down."
+                + (relay == Detour.NO_RELAY ? "" : " They reach each other through node " + relay + ".")));
     }
 
     private String aboutSilent(ClusterStatus.Node node) {

@@ -1,0 +1,66 @@
+package io.driftwood.node;
+
+import io.driftwood.node.MembershipMessage.LinkProbe;
+import io.driftwood.platform.Link;
+import io.driftwood.routing.Detour;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Tries the direct link to each node that shares a group with this one. Two followers send each other nothing else, and
+ * they need that link as soon as their leader stops, since replication takes no detour.
+ */
+final class PartnerLinks {
+    private static final int SINCE_PROTOCOL = 10;
+    private static final int HEARTBEATS_PER_PROBE = 2;
+
+    /** It counts probes and not time, so a pause of this node condemns no link. */
+    private static final int MAX_UNANSWERED = 3;
+
+    private final NodeContext self;
+    private final TreeMap<Integer, Integer> unanswered = new TreeMap<>();
+    private long dueNs;
+
+    PartnerLinks(NodeContext self) {
+        this.self = self;
+        dueNs = self.loop.nanoTime();
+    }
+
+    void tick(long nowNs) {
+        if (nowNs - dueNs < 0 || self.id() == 0 || self.map().protocol() < SINCE_PROTOCOL) return;
+        dueNs = nowNs + HEARTBEATS_PER_PROBE * self.settings.directory().heartbeatNs();
+        TreeSet<Integer> partners = new TreeSet<>();
+        self.map()
+                .groups()
+                .filter(group -> group.isOn(self.id()))
+                .flatMapToInt(group -> IntStream.of(group.nodes()))
+                .forEach(partners::add);
+        self.loops
+                .views()
+                .flatMap(view -> view.members().stream())
+                .forEach(member -> partners.addAll(member.members()));
+        partners.remove(self.id());
+        unanswered.keySet().retainAll(partners);
+        for (int partner : partners) {
+            NodeEntry node = self.map().node(partner);
+            if (node == null) continue;
+            unanswered.merge(partner, 1, Integer::sum);
+            self.network.link(node.address()).send(new LinkProbe(self.id(), false).frame());
+        }
+    }
+
+    void heard(Link from, LinkProbe probe) {
+        if (probe.isAnswer()) unanswered.remove(probe.node());
+        else from.send(new LinkProbe(self.id(), true).frame());
+    }
+
+    /** The partners that do not answer, whether they are down or the link is. */
+    Stream<Detour> silent() {
+        return unanswered.entrySet().stream()
+                .filter(partner -> partner.getValue() > MAX_UNANSWERED)
+                .map(partner -> new Detour(partner.getKey(), Detour.NO_RELAY));
+    }
+}
