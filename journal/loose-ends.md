@@ -21,7 +21,6 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## Since the new data path
 
 - **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced.
-- **A coordinator that never lasts 30 s ends no lease,** so programs that keep dying can still fill the heap then. The scene of churn restarts it only every five minutes, and torture's spares it.
 - **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
@@ -32,6 +31,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no object. The limit is unchanged, so **any change of schedule can still fail that test.**
   A least rest between cycles for a shard that is full of live data was tried first, and was not enough for that seed. It was not kept, so such a shard still has cycles with no rest.
 - **Four planted bugs survived 400 seeds** at that commit, and were given no more: `contact-at-acknowledgement`, `lost-edge-keeps-garbage`, `loops-share-numbers` and `pre-outage-not-traced`.
+- **A coordinator that never lasts 30 s ends no full cycle while programs keep dying:** see [its file](bugs/dead-programs-outlast-restarts.md).
 - **One of three nodes that is away for the grace period is dropped from every group** (R9). If another then never returns, the directory has one member, and it takes a salvage. At `8f28e373`, `recover --gone` would have done.
 - **Seed 37, at `b198d1fd`, is mended.** A power cut left a member with a copy of the founding state and no entry, so its log named no members, and it tried to recover the group alone. An invariant ended the node. It now waits for a log that names them. The first fix counted such a copy as none, and an independent reading found that a salvage would then have thrown it away.
 - **Rival `putAll`s in scopes queue for seconds on a small map with an index,** since they are then transactions. At `fe94e544` five took 2.2 to 2.8 s beside a build and a failed node, and one [ran out of time](../results/outside.md). Only the record was read.

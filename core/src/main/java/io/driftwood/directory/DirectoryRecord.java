@@ -5,6 +5,7 @@ import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 
 /** One step of the directory's log. An entry is a run of these. */
 public sealed interface DirectoryRecord {
@@ -91,6 +92,24 @@ public sealed interface DirectoryRecord {
         }
     }
 
+    /** All the programs that are silent, in place of those that were. From version 10 of the protocol on. */
+    record SetSilences(List<ProgramSilence> silences) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.SET_SILENCES).list(silences, ProgramSilence::write);
+        }
+    }
+
+    record ProgramSilence(int program, long forNs) {
+        public void write(Writer out) {
+            out.i32(program).i64(forNs);
+        }
+
+        public static ProgramSilence read(Reader in) {
+            return new ProgramSilence(in.i32(), in.i64());
+        }
+    }
+
     static DirectoryRecord read(Reader in) {
         return switch (DirectoryRecordType.read(in)) {
             case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
@@ -99,6 +118,7 @@ public sealed interface DirectoryRecord {
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case ADVANCE_FOUNDING -> new AdvanceFounding(FoundingProgress.read(in));
+            case SET_SILENCES -> new SetSilences(in.list(ProgramSilence::read));
             case SKIP_CYCLES -> new SkipCycles(in.i64());
             case SKIP_PROGRAMS -> new SkipPrograms(in.i32());
             case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());

@@ -14,7 +14,8 @@ enum DirectoryRecordType implements Coded {
     COMPLETE_CYCLE(5),
     SKIP_CYCLES(10),
     SKIP_PROGRAMS(11),
-    ADVANCE_FOUNDING(20);
+    ADVANCE_FOUNDING(20),
+    SET_SILENCES(30);
 
     private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
 

@@ -7,6 +7,8 @@ import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The directory's replicated state, and what each {@link DirectoryRecord} does to it. */
 public final class DirectoryState {
@@ -19,6 +21,9 @@ public final class DirectoryState {
 
     /** Not replicated: it is only asked about departures within one term (Q4). */
     public boolean departuresKeptBoundary;
+
+    /** By program. No checkpoint has them: they are logged again each second, and to forget one only lengthens a lease (T3). */
+    public final Map<Integer, Long> silencesNs = new HashMap<>();
 
     public ClusterIdentity identity() {
         return identity;
@@ -63,6 +68,10 @@ public final class DirectoryState {
                 programs.skipTo(next.findings().highestProgram());
                 cycles = cycles.begin(Math.max(cycles.begun(), next.findings().highestCycle()));
             }
+            case DirectoryRecord.SetSilences(var silences) -> {
+                silencesNs.clear();
+                silences.forEach(silence -> silencesNs.put(silence.program(), silence.forNs()));
+            }
             case DirectoryRecord.SkipPrograms(int program) -> programs.skipTo(program);
             case DirectoryRecord.CompleteCycle(long cycle, boolean full, long tookMs) ->
                 cycles = cycles.complete(cycle, full, tookMs);
@@ -88,5 +97,6 @@ public final class DirectoryState {
         boundary = OutageBoundary.read(in);
         founding = FoundingProgress.read(in);
         programs.restore(in);
+        silencesNs.clear();
     }
 }

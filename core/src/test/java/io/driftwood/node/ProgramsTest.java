@@ -149,6 +149,54 @@ class ProgramsTest {
         }
     }
 
+    private static void restartTheCoordinator(TestCluster cluster) {
+        String coordinator = cluster.coordinator();
+        cluster.kill(coordinator);
+        cluster.start(coordinator);
+        cluster.status();
+    }
+
+    @Test
+    void aSilentProgramExpiresThoughNoCoordinatorLastsAsLongAsItsLease() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            join(cluster, 1, 20_000);
+            for (int term = 1; term <= 6; term++) {
+                cluster.run(6000 * MS);
+                if (term <= 3) assertEquals(1, cluster.status().programs().size());
+                restartTheCoordinator(cluster);
+            }
+            assertEquals(List.of(), cluster.status().programs());
+        }
+    }
+
+    @Test
+    void aRenewalThatWasAnsweredIsGoodForAWholeLeaseUnderTheNextCoordinator() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined program = join(cluster, 1, 20_000);
+            cluster.run(18_000 * MS);
+            List<Reader> answers = cluster.send(cluster.coordinator(), Role.PROGRAM, program.frame(MessageType.RENEW));
+            for (int step = 0; step < 10_000 && answers.isEmpty(); step++) cluster.run(MS / 10);
+            assertEquals(MessageType.RENEWED, MessageType.read(answers.getFirst()));
+            restartTheCoordinator(cluster);
+            cluster.run(19_000 * MS);
+            assertEquals(1, cluster.status().programs().size());
+        }
+    }
+
+    @Test
+    void theTimeWithoutACoordinatorIsNoPartOfASilence() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            join(cluster, 1, 20_000);
+            cluster.run(10_000 * MS);
+            for (String one : TestCluster.SEEDS) for (String other : TestCluster.SEEDS) cluster.cut(one, other);
+            cluster.run(60_000 * MS);
+            cluster.heal();
+            cluster.status();
+            cluster.run(8000 * MS);
+            assertEquals(1, cluster.status().programs().size());
+        }
+    }
+
     private static void renewForASecond(TestCluster cluster, Joined... programs) {
         for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         cluster.run(1000 * MS);

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The coordinator's dealings with programs during one term. Renewals are not logged, so each term starts afresh (T3). */
+/** The coordinator's dealings with programs during one term. Renewals are not logged, but silences are (T3). */
 final class LeaseManager {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseManager.class);
     private static final int MAX_JOINING = 1024;
@@ -53,6 +53,7 @@ final class LeaseManager {
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
+    private final SilenceLog silences;
 
     /** How many programs are joining with each token. The log has those that have joined. */
     private final Map<Integer, Integer> joiningWithToken = new HashMap<>();
@@ -96,6 +97,7 @@ final class LeaseManager {
         this.proposals = proposals;
         this.host = host;
         this.clockNs = clockNs;
+        silences = new SilenceLog(state, proposals, clockNs);
     }
 
     void join(Link from, JoinMessage join) {
@@ -145,20 +147,22 @@ final class LeaseManager {
         }
         if (state.programs.live(program.id()) != null) {
             LeaseState lease = lease(program.id());
-            touch(lease);
+            touch(program.id());
             if (lease.link == null) lease.link = to;
         }
         long key = host.keyOf(program.id());
-        send(
-                to,
-                new JoinedMessage(
-                        nonce,
-                        program.id(),
-                        key,
-                        program.lease().minMs(),
-                        state.boundary(),
-                        sealedFence(),
-                        proposals.committed()));
+        silences.answer(
+                program.id(),
+                () -> send(
+                        to,
+                        new JoinedMessage(
+                                nonce,
+                                program.id(),
+                                key,
+                                program.lease().minMs(),
+                                state.boundary(),
+                                sealedFence(),
+                                proposals.committed())));
     }
 
     private byte[] sealedFence() {
@@ -184,7 +188,7 @@ final class LeaseManager {
     /** Notes a sign of life. Returns false if the program is not live, and tells it so if it has expired. */
     boolean heard(int program, Link from) {
         if (state.programs.live(program) != null) {
-            touch(lease(program));
+            touch(program);
             return true;
         }
         // A deposed leader may not know of a program that has joined since. Only an id that it has seen can be expired.
@@ -192,7 +196,9 @@ final class LeaseManager {
         return false;
     }
 
-    private void touch(LeaseState lease) {
+    private void touch(int program) {
+        silences.heard(program);
+        LeaseState lease = lease(program);
         lease.heardAtNs = clockNs.getAsLong();
         lease.grownBytesThen = grownBytes;
     }
@@ -206,7 +212,8 @@ final class LeaseManager {
         LeaseState lease = lease(program);
         lease.link = from;
         lease.handles = handles;
-        send(from, new RenewedMessage(state.map().version(), shortages, proposals.committed()));
+        silences.answer(
+                program, () -> send(from, new RenewedMessage(state.map().version(), shortages, proposals.committed())));
     }
 
     void leave(int program, Link from, LeaveMessage message) {
@@ -261,6 +268,7 @@ final class LeaseManager {
     }
 
     void expireSilent() {
+        silences.tick(this::silenceInTermNs);
         for (ProgramTable.ProgramEntry program : state.programs.all()) {
             if (lease(program.id()).ending) continue;
             if (!program.lease().mustEndAfter(lapseMs(program.id()))) continue;
@@ -319,6 +327,10 @@ final class LeaseManager {
     long silenceNs(int program) {
         // It may have left since the cycle asked for its roots.
         if (state.programs.live(program) == null) return 0;
+        return silenceInTermNs(program) + silences.inheritedNs(program);
+    }
+
+    private long silenceInTermNs(int program) {
         LeaseState lease = leases.get(program);
         return clockNs.getAsLong() - (lease == null ? 0 : lease.heardAtNs);
     }
