@@ -98,6 +98,31 @@ class FarewellTest {
     }
 
     @Test
+    void aSponsorThatHasVotedInOneRecoveryVouchesForNoSecondSuccessor() {
+        Cluster cluster = group(1, 3);
+        cluster.writing = false;
+        cluster.run(300);
+        leaveOut(cluster, 3);
+        stop(cluster, 1);
+        MemoryDisk snapshot = cluster.node(1).copyOfDisk();
+        long term = cluster.node(2).member().term();
+        long lastIndex = cluster.node(2).member().log().lastIndex();
+        // Its vote is slow to leave, and it hears nothing of what came of that.
+        cluster.node(2).diskDelayNs = 5_000_000;
+        cluster.node(1).start();
+        cluster.await("vote", () -> cluster.node(2).member().term() > term);
+        cluster.cuts.clear();
+        cluster.cuts.addAll(List.of(List.of(1, 2), List.of(3, 2)));
+        cluster.writing = true;
+        cluster.awaitWrite();
+        assertEquals(lastIndex, cluster.node(2).member().log().lastIndex());
+        cluster.node(1).crash();
+        leaveOut(cluster, 3);
+        cluster.node(1).restartWith(snapshot);
+        assertWaits(cluster);
+    }
+
+    @Test
     void aFarewellSaysNothingOfASuccessorThatHasBeenAMemberSince() {
         Cluster cluster = group(1, 3);
         cluster.node(3).stop();
