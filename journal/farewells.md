@@ -37,6 +37,7 @@ To keep that narrow, a farewell lapses once the group has had a leader for ten e
 - The proof also let a member that had kept running go on beside an emptied disk, with no operator. `RefilledDiskTest` objected. That is not needed here, so the proof now excuses only silence.
 - Early suspension had hidden, for a node's own groups, that each coordinator began the grace period afresh: [crash-after-zone-and-coordinator](bugs/crash-after-zone-and-coordinator.md).
 - The simulator's new scene at first ended with a member still suspended, after a grace period of 3 s. In seed 615 the next scene then cut the link between the other two. The scene now ends by requiring that the member is taken back.
+- Farewells at first went only to voters. In seed 527 a learner took part in the recovery, could not vouch, and so held it up.
 
 ## The price
 

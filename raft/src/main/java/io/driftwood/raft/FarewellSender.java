@@ -39,6 +39,9 @@ final class FarewellSender {
     void send() {
         for (Identity voter : unanswered)
             sender.send(group, ended, voter, term, new FarewellMessage(end, voter.equals(sponsor)));
+        // A learner takes part in a recovery, and so must vouch too. It is not waited for.
+        for (Identity learner : end.configuration().learners())
+            if (!unanswered.isEmpty()) sender.send(group, ended, learner, term, new FarewellMessage(end, false));
     }
 
     void answered(RaftHeader header, FarewellAckMessage ack) {
