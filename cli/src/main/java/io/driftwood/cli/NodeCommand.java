@@ -202,6 +202,16 @@ final class NodeCommand implements Runnable {
             System.out.println(plan.heapOptions(loopCore != null));
             return;
         }
+        LogQueue log = Logs.throughQueue();
+        try {
+            serve(log);
+        } catch (RuntimeException | Error cannotStart) {
+            log.stop();
+            throw cannotStart;
+        }
+    }
+
+    private void serve(LogQueue log) {
         withConfig(LoggerFactory.getLogger(Server.class)::warn);
         // First, since to load the credentials and read the disk takes time.
         Endpoints endpoints = http == null ? null : new Endpoints(http);
@@ -209,36 +219,38 @@ final class NodeCommand implements Runnable {
         MemoryPlan plan = memoryPlan();
         JvmTuning.begin(plan.javaHeapBytes(), loopCore, settings.node().loops().all());
         Server server = Server.startAlone(settings, plan, endpoints);
-        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(log, thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            after(MAX_STOP, NodeCommand::dieOfSlowStop);
+            after(MAX_STOP, () -> dieOfSlowStop(log));
             server.close();
+            log.stop();
             Runtime.getRuntime().halt(0); // a stop that was asked for is a success
         }));
         try {
             server.stopped().join();
         } catch (CompletionException e) {
-            die(Objects.requireNonNullElse(e.getCause(), e));
+            die(log, Objects.requireNonNullElse(e.getCause(), e));
         }
     }
 
     /** A disk that hangs would keep the process for ever. To the cluster this is a crash, and it leaves no seal. */
-    private static void dieOfSlowStop() {
-        die(new TimeoutException("it has not stopped within " + MAX_STOP.toSeconds() + " s. Its disk may hang"));
+    private static void dieOfSlowStop(LogQueue log) {
+        die(log, new TimeoutException("it has not stopped within " + MAX_STOP.toSeconds() + " s. Its disk may hang"));
     }
 
     /** A node that has broken an invariant could give wrong answers. Dead, it only costs time. */
-    private static void die(Throwable thrown) {
+    private static void die(LogQueue log, Throwable thrown) {
         try {
             after(MAX_LAST_WORDS, () -> Runtime.getRuntime().halt(EXIT_BROKEN));
         } finally {
-            logAndHalt(thrown); // even if there is no memory for a thread
+            logAndHalt(log, thrown); // even if there is no memory for a thread
         }
     }
 
-    private static void logAndHalt(Throwable thrown) {
+    private static void logAndHalt(LogQueue log, Throwable thrown) {
         try {
             LoggerFactory.getLogger(Server.class).error("the node cannot go on, and stops at once", thrown);
+            log.stop();
         } finally {
             Runtime.getRuntime().halt(EXIT_BROKEN);
         }

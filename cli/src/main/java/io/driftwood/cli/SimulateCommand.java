@@ -130,9 +130,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         Detail detail = frames ? Detail.FRAMES : trace ? Detail.EVENTS : Detail.NONE;
         if (seed == null && detail != Detail.NONE) throw new IllegalArgumentException("a trace needs --seed");
-        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", detail == Detail.NONE ? "off" : "debug");
-        System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
-        System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        Logs.intoTrace(detail != Detail.NONE);
         if (network != null) return timeReplans(network);
         if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
         SeedRunner runner = new SeedRunner(
