@@ -13,7 +13,16 @@ import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Writer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,6 +129,47 @@ class CredentialReloadTest {
         }
         String outcome = AdmissionTest.attempt(ofNode, Link.Role.NODE, Credentials.ofNode(peers));
         assertTrue(outcome.contains("certificate"), outcome);
+    }
+
+    @Test
+    void aCertificateThatIsWithdrawnBetweenTheHandshakeAndTheHelloAdmitsNobody() throws Exception {
+        Path files = inUse.resolve("node");
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(files.resolve("ca.pem").toFile())
+                .keyManager(
+                        files.resolve("node.pem").toFile(),
+                        files.resolve("node.key").toFile())
+                .build();
+        byte[] hello = helloOfANode();
+        var renewed = Credentials.ofNode(fresh.resolve("node")).expiries();
+        try (var socket = (SSLSocket)
+                tls.context().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), node.port())) {
+            socket.startHandshake();
+            for (String file : new String[] {"node/ca.pem", "node/node.pem", "node/node.key"})
+                Files.writeString(inUse.resolve(file), fresh(file));
+            await(() -> ofNode.expiries().equals(renewed));
+            socket.getOutputStream().write(new Writer().bytes(hello).toArray());
+            String answer = new String(nextFrame(socket), StandardCharsets.ISO_8859_1);
+            assertTrue(answer.contains("has been withdrawn"), answer);
+        }
+    }
+
+    private static byte[] helloOfANode() throws IOException {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var peer = EventLoop.forClient("peer", Link.Role.NODE, Credentials.NONE)) {
+            peer.start(() -> new Peer((_, _) -> {}));
+            peer.execute(() -> peer.link("127.0.0.1:" + listener.getLocalPort()).send(new Writer().u8(1)));
+            try (Socket socket = listener.accept()) {
+                return nextFrame(socket);
+            }
+        }
+    }
+
+    private static byte[] nextFrame(Socket socket) throws IOException {
+        var in = socket.getInputStream();
+        return in.readNBytes(
+                ByteBuffer.wrap(in.readNBytes(4)).order(ByteOrder.LITTLE_ENDIAN).getInt());
     }
 
     @Test

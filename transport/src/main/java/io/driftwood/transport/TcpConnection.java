@@ -183,6 +183,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private void answered(DialedLink.Attempt attempt, Reader answer) {
         int newestVersion = Hello.newestIn(answer);
         String refusal = Hello.readRefusal(answer);
+        if (refusal.isEmpty()) refusal = whyDistrusted();
         if (!refusal.isEmpty()) {
             refuse(refusal);
             return;
@@ -200,6 +201,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         String refusal = context.credentials
                 .current()
                 .refusal(hello.role(), token, tls != null, !peerChain().isEmpty());
+        if (refusal.isEmpty() && hello.role() == Link.Role.NODE) refusal = whyDistrusted();
         if (refusal.isEmpty()) refusal = sockets.admission.refusal(hello.role());
         if (!refusal.isEmpty()) {
             refuse(refusal);
@@ -240,10 +242,17 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         CredentialSet current = context.credentials.current();
         if (current == credentials) return "";
         if (!current.refusal(open.role(), open.token(), true, true).isEmpty()) return "its token has been withdrawn";
-        if (open.role() == Link.Role.NODE && !current.stillTrusts(peerChain(), credentials))
-            return "the authority of the certificate that it showed has been withdrawn";
-        credentials = current;
-        return "";
+        String distrust = open.role() == Link.Role.NODE ? whyDistrusted() : "";
+        if (distrust.isEmpty()) credentials = current;
+        return distrust;
+    }
+
+    /** TLS has checked a node's certificate against the authorities that there were when the connection began. */
+    private String whyDistrusted() {
+        CredentialSet current = context.credentials.current();
+        return current == credentials || current.stillTrusts(peerChain(), credentials)
+                ? ""
+                : "the authority of the certificate that it showed has been withdrawn";
     }
 
     private void open(SocketLink opened, long process, int newestVersion) {
@@ -360,7 +369,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     private void closeIfSilent() {
         condemned = false;
         if (!isSilent()) return;
-        LOG.debug("{} is silent", channel.remoteAddress());
+        Object peer = channel.remoteAddress();
+        LoopThread.callBack(() -> LOG.debug("{} is silent", peer));
         close();
     }
 
