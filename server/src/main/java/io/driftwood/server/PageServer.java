@@ -15,6 +15,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -38,17 +39,18 @@ final class PageServer implements AutoCloseable {
     private final SequencedSet<Socket> open = new LinkedHashSet<>();
 
     /** A thread outlasts its connection while it waits for a page. */
-    private final ExecutorService threads = new ThreadPoolExecutor(
-            0,
-            4 * MAX_CONNECTIONS,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().name("driftwood-http").daemon().factory());
+    private final ExecutorService threads;
 
     /** @param pages by their paths and queries */
     PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages) throws IOException {
+        this(address, pages, Thread.ofPlatform().name("driftwood-http").daemon().factory());
+    }
+
+    PageServer(InetSocketAddress address, BiFunction<String, String, Page> pages, ThreadFactory factory)
+            throws IOException {
         this.pages = pages;
+        threads =
+                new ThreadPoolExecutor(0, 4 * MAX_CONNECTIONS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), factory);
         listener.bind(address, MAX_CONNECTIONS);
         threads.execute(this::accept);
     }
@@ -72,7 +74,7 @@ final class PageServer implements AutoCloseable {
         open.add(socket);
         try {
             threads.execute(() -> serve(socket));
-        } catch (RejectedExecutionException e) {
+        } catch (RejectedExecutionException | OutOfMemoryError noThread) {
             drop(socket);
         }
     }

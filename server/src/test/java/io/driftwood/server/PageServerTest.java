@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PageServerTest {
@@ -37,6 +39,22 @@ class PageServerTest {
         try (PageServer server = start()) {
             assertTrue(ask(server, "HEAD /a HTTP/1.0\r\n\r\n").endsWith("Length: 2\r\nConnection: close\r\n\r\n"));
             assertTrue(ask(server, "hello\n\n").startsWith("HTTP/1.1 400"));
+        }
+    }
+
+    @Test
+    void aProbeForWhichNoThreadCanBeStartedIsOnlyDropped() throws IOException {
+        var made = new AtomicInteger();
+        ThreadFactory threads = work -> {
+            if (made.incrementAndGet() == 2) throw new OutOfMemoryError("unable to create native thread");
+            return Thread.ofPlatform().daemon().unstarted(work);
+        };
+        try (var server =
+                        new PageServer(new InetSocketAddress(LOOPBACK, 0), (path, _) -> new Page(200, path), threads);
+                var unlucky = new Socket(LOOPBACK, server.port())) {
+            unlucky.setSoTimeout(20_000);
+            assertEquals(-1, unlucky.getInputStream().read());
+            assertTrue(ask(server, "GET /a HTTP/1.0\r\n\r\n").startsWith("HTTP/1.1 200"));
         }
     }
 

@@ -33,8 +33,24 @@ final class SocketContext {
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For the arithmetic of TLS handshakes, and for reading a token again. A link has at most one task here, and {@link Admission} bounds the rest. */
-    final ThreadPoolExecutor helpers = new ThreadPoolExecutor(
-            4, 4, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("driftwood-dial", true));
+    final ThreadPoolExecutor helpers =
+            new ThreadPoolExecutor(
+                    4,
+                    4,
+                    5,
+                    TimeUnit.SECONDS,
+                    new LinkedBlockingQueue<>(),
+                    new DefaultThreadFactory("driftwood-dial", true)) {
+                @Override
+                public void execute(Runnable task) {
+                    try {
+                        super.execute(task);
+                    } catch (OutOfMemoryError noThread) {
+                        // For a thread that it has, or the one that the next look at the credentials starts.
+                        getQueue().add(task);
+                    }
+                }
+            };
 
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
@@ -63,7 +79,7 @@ final class SocketContext {
         long nowNs = System.nanoTime();
         if (nowNs - complainedNs < COMPLAINT_GAP_NS) return;
         complainedNs = nowNs;
-        LOG.warn("{}", what);
+        LoopThread.callBack(() -> LOG.warn("{}", what));
     }
 
     void close() {
