@@ -1,16 +1,16 @@
 package io.driftwood.embedded;
 
-import static java.util.Objects.requireNonNull;
-
 import io.driftwood.client.Driftwood;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ExtensionContext.Namespace;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
+import org.junit.platform.commons.support.AnnotationSupport;
 
 /** What {@link WithDriftwood} does. It uses only what JUnit 5 and 6 have in common. */
 final class ClusterExtension implements ParameterResolver, AfterEachCallback, AfterAllCallback {
@@ -35,15 +35,18 @@ final class ClusterExtension implements ParameterResolver, AfterEachCallback, Af
 
     private static synchronized EmbeddedCluster clusterOf(ExtensionContext context) {
         ExtensionContext owner = context;
-        while (owner.getTestMethod().isPresent()
-                || !owner.getRequiredTestClass().isAnnotationPresent(WithDriftwood.class))
+        while (owner.getTestMethod().isPresent() || wantedBy(owner).isEmpty())
             owner = owner.getParent().orElseThrow();
         EmbeddedCluster cluster = own(owner).get(EmbeddedCluster.class, EmbeddedCluster.class);
         if (cluster != null) return cluster;
-        WithDriftwood wanted = requireNonNull(owner.getRequiredTestClass().getAnnotation(WithDriftwood.class));
+        WithDriftwood wanted = wantedBy(owner).orElseThrow();
         cluster = EmbeddedCluster.start(wanted.nodes(), wanted.megabytes());
         own(owner).put(EmbeddedCluster.class, cluster);
         return cluster;
+    }
+
+    private static Optional<WithDriftwood> wantedBy(ExtensionContext context) {
+        return AnnotationSupport.findAnnotation(context.getTestClass(), WithDriftwood.class);
     }
 
     /** A store shows what its parents' have too, unless their namespaces differ. */

@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Founding;
 import io.driftwood.client.Operator;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -143,6 +145,7 @@ public final class EmbeddedCluster implements AutoCloseable {
      * @return how many objects are left, those that the collections and the registry of types use included
      */
     public long awaitCollection() {
+        expireClosedClients();
         long target = await("answer", _ -> true).fullCycles() + CYCLES_TO_COLLECT;
         await("collect", status -> {
             if (status.fullCycles() < target) operator.collect();
@@ -167,11 +170,27 @@ public final class EmbeddedCluster implements AutoCloseable {
         operator.ask(AdminCommand.EVICT, String.valueOf(program.programId()));
     }
 
-    /** Starts every node that is stopped or paused, and waits until every shard has all its copies again. */
+    /**
+     * Starts every node that is stopped or paused, and waits until every shard has all its copies again. It also ends the leases of
+     * those of {@link #connect}'s programs that were closed during an outage, and so could not leave.
+     */
     public void awaitSettled() {
         nodes.forEach(EmbeddedNode::start);
         awaitNews("settle", status -> status.ready() && status.settled());
+        expireClosedClients();
         for (EmbeddedNode node : nodes) node.isDisturbed = false;
+    }
+
+    private void expireClosedClients() {
+        List<ClusterStatus.Program> programs = await("answer", _ -> true).programs();
+        for (Driftwood client : clients)
+            if (programs.stream().anyMatch(program -> program.id() == client.programId()) && isClosed(client))
+                expire(client);
+    }
+
+    private static boolean isClosed(Driftwood client) {
+        CompletableFuture<Void> call = client.after(Duration.ZERO);
+        return call.isCompletedExceptionally() && call.exceptionNow() instanceof ClosedException;
     }
 
     /** The status is made of heartbeats, so this waits for one from each running node that came after the call. */
@@ -193,7 +212,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             try {
                 ClusterStatus status = status();
                 if (status.coordinator() != 0 && condition.test(status)) return status;
-                obstacle = String.join(" ", status.problems());
+                obstacle = String.join(" ", status.problems()) + " " + String.join(" ", status.notices());
             } catch (RefusedException e) {
                 obstacle = e.getMessage();
             }

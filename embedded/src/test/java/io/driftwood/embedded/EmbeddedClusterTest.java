@@ -97,4 +97,13 @@ class EmbeddedClusterTest {
             assertNotEquals(one.programId(), other.programId());
         }
     }
+
+    @Test
+    void aClientThatWasClosedDuringAnOutageHoldsUpNoCollection(EmbeddedCluster cluster, Driftwood heap) {
+        cluster.nodes().forEach(EmbeddedNode::kill);
+        heap.close();
+        cluster.awaitSettled();
+        assertTrue(cluster.status().programs().stream().noneMatch(program -> program.id() == heap.programId()));
+        cluster.awaitCollection();
+    }
 }
