@@ -33,7 +33,6 @@ final class CreditPool {
     private static final long MS = 1_000_000;
     private static final long QUEUE_NS = 25 * MS;
     private static final long MAX_TARGET_NS = 1000 * MS;
-    private static final long MAX_FULL_LOOP_NS = 100 * MS;
     private static final long MIN_ROUND_NS = 50 * MS;
 
     /** A session that has been silent for so long, and for two round trips, has no share. */
@@ -90,7 +89,7 @@ final class CreditPool {
     // Of the latest round. The first is 0 until there has been one.
     private long roundTripNs;
     private double bytesPerWorkNs = Double.MAX_VALUE;
-    private double runnableBytes = STEP_BYTES;
+    private double runnableBytes = MAX_BYTES;
     private Bottleneck bottleneck = Bottleneck.NONE;
 
     /** A trial of twice the window. Its first round does not count, since that only fills it. */
@@ -132,15 +131,6 @@ final class CreditPool {
             this.startNs = startNs;
         }
 
-        /** A node has three members for each that it leads, so this much work for one of them fills most of its loop. */
-        boolean isLoopFull(long nowNs) {
-            return 4 * workNs > nowNs - startNs;
-        }
-
-        double bytesPerWorkNs() {
-            return (double) answeredBytes / Math.max(1, workNs);
-        }
-
         long meanNs() {
             return roundTripsNs / roundTrips;
         }
@@ -174,11 +164,6 @@ final class CreditPool {
     /** A frame took so long to run and to answer. */
     void worked(long ns) {
         round.workNs += ns;
-        // A round ends only when credit has been spent again. Costly requests would by then have held the loop for a
-        // whole
-        // window, which can depose its leader, whose successor would do the same.
-        boolean isLoopFull = round.workNs > QUEUE_NS && round.isLoopFull(updatedNs);
-        if (roundTripNs == 0 || isLoopFull) limitTo(round.bytesPerWorkNs(), isLoopFull);
     }
 
     /** A frame of this cost is about to be answered. */
@@ -256,8 +241,9 @@ final class CreditPool {
         roundTripNs = ended.meanNs();
         usualRoundTripNs += (roundTripNs - usualRoundTripNs) / 2;
 
-        boolean isLoopFull = ended.isLoopFull(nowNs);
-        if (ended.frames > 0) noteWork(ended.bytesPerWorkNs(), isLoopFull);
+        // A node has three members for each that it leads, so this much work for one of them fills most of its loop.
+        boolean isLoopFull = 4 * ended.workNs > lengthNs;
+        if (ended.frames > 0) noteWork((double) ended.answeredBytes / Math.max(1, ended.workNs), isLoopFull);
         if (!isQueueing(roundTripNs) || !ended.wasShort) bottleneck = Bottleneck.NONE;
         else if (isLoopFull) bottleneck = Bottleneck.LOOP;
         else bottleneck = 2 * ended.insideNs > ended.frames * roundTripNs ? Bottleneck.LOG : Bottleneck.NETWORK;
@@ -275,14 +261,8 @@ final class CreditPool {
     /** A loop that is not full goes by the quicker of two rounds, since it may have lost its processor in one. */
     private void noteWork(double nextBytesPerWorkNs, boolean isLoopFull) {
         double speed = isLoopFull ? nextBytesPerWorkNs : Math.max(bytesPerWorkNs, nextBytesPerWorkNs);
-        limitTo(speed, isLoopFull);
+        runnableBytes = Math.clamp(speed * ceilingNs(), STEP_BYTES, MAX_BYTES);
         bytesPerWorkNs = nextBytesPerWorkNs;
-    }
-
-    /** A leader that began with a backlog has a ceiling of up to a second, which is too long to hold a loop for. */
-    private void limitTo(double speed, boolean isLoopFull) {
-        double ns = isLoopFull ? Math.min(ceilingNs(), MAX_FULL_LOOP_NS) : ceilingNs();
-        runnableBytes = Math.clamp(speed * ns, STEP_BYTES, MAX_BYTES);
     }
 
     private double ceilingNs() {
