@@ -343,6 +343,10 @@ public final class Shard implements StateMachine {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
     }
 
+    public boolean hasClaims() {
+        return !state.claims.isEmpty();
+    }
+
     /** T7: the id of a copy that has migrated here, or null. */
     public long origin(long copy) {
         return state.heap.origin(Refs.slot(copy));

@@ -2,6 +2,7 @@ package io.driftwood.simulator;
 
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -200,5 +201,10 @@ final class ContentionScene implements AutoCloseable {
         cluster.close();
         shadows.close();
         assertNull(world.violation());
+    }
+
+    boolean hasClaims() {
+        return IntStream.rangeClosed(1, SHARDS)
+                .anyMatch(shard -> requireNonNull(shadows.shard(shard)).hasClaims());
     }
 }

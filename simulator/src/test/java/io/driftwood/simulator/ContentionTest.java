@@ -12,7 +12,6 @@ import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
 import io.driftwood.testing.Slow;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,9 +86,8 @@ class ContentionTest {
         try (var scene = new ContentionScene(1)) {
             Program victim = scene.new Program("victim", 1);
             Calls others = scene.new Calls(heap -> scene.program.transact(heap, 1, true)).by(1, 0);
-            AtomicInteger attempts = new AtomicInteger();
             var _ = slowly(scene, victim, victim.client.scope().async(), () -> {
-                if (attempts.incrementAndGet() == 5) victim.process.pause();
+                if (scene.hasClaims()) victim.process.pause();
             });
             assertTrue(scene.world.runUntil(victim.process::isPaused, 2 * SECOND));
             scene.runFor(2);

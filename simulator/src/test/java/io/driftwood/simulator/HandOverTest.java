@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.ContentionScene.Calls;
+import io.driftwood.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,15 @@ class HandOverTest {
         assertTrue(together >= 0.94 * alone, together + " by many programs, and " + alone + " by one");
     }
 
+    /** One seed's figure varies by a tenth with any change to the schedule. */
     private static int commitsBy(int programs) {
-        try (var scene = new ContentionScene(1)) {
+        return IntStream.rangeClosed(1, 12)
+                .map(seed -> commitsBy(programs, seed))
+                .sum();
+    }
+
+    private static int commitsBy(int programs, int seed) {
+        try (var scene = new ContentionScene(1, 5 * World.MS, seed)) {
             var all = IntStream.range(0, programs)
                     .mapToObj(i -> scene.new Program("program" + i, 1))
                     .toList();

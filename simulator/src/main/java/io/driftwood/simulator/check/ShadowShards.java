@@ -193,7 +193,9 @@ public final class ShadowShards implements AutoCloseable {
 
             @Override
             public void freeing(long ref, boolean locally) {
-                if (compares && contains(ref))
+                // T7: a founding may give a freed forwarder its slot again, and a member may replay the free after
+                // that.
+                if (compares && contains(ref) && !ShadowShards.this.freed.contains(ref))
                     world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
                 freed.accept(ref);
             }

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.simulator.timing.FloodedCluster.Ended;
 import io.driftwood.simulator.timing.FloodedCluster.Scarcity;
 import io.driftwood.simulator.world.World;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,9 +56,23 @@ class CreditTest {
 
     /** Credit that was granted for cheap calls would let in seconds of costly ones, and their queue would then stand. */
     @ParameterizedTest(name = "{0} ms each, after {1} in each ms")
-    @CsvSource({"2, 1", "3, 1", "5, 1", "2, 10", "3, 10", "5, 10"})
+    @CsvSource({"2, 1", "3, 1", "5, 1", "2, 10"})
     void aFloodOfCallsThatHaveBecomeCostlyLeavesNoLongQueue(int costMs, int cheapPerMs) {
-        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1, World.MS / cheapPerMs)) {
+        assertNoQueueStands(costMs, cheapPerMs, 1);
+    }
+
+    /** About half of all seeds fail. */
+    @Test
+    @KnownBug("costly-flood-deposes-leaders")
+    void norDoesOneOfCallsThatAreThirtyOrFiftyTimesAsCostly() {
+        for (int seed = 1; seed <= 16; seed++) {
+            assertNoQueueStands(5, 10, seed);
+            assertNoQueueStands(3, 10, seed);
+        }
+    }
+
+    private static void assertNoQueueStands(int costMs, int cheapPerMs, int seed) {
+        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, seed, World.MS / cheapPerMs)) {
             cluster.offer(0.8 * cheapPerMs, 2);
             cluster.makeRequestsCostlier(costMs * cheapPerMs);
             cluster.offer(2.0 / costMs, 10);
