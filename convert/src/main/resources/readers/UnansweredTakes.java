@@ -15,7 +15,7 @@ import java.util.TreeMap;
 /**
  * Finds the messages whose only copy may be in a recorded reply. In these formats a take unlinks its message, and the shard keeps
  * the reply until the program says that it has it. The reply does not name the channel, so that is noted from the request, as the
- * log is replayed.
+ * log is replayed. Another request's reply can look just like a take's, so nothing goes to a channel on the word of a reply alone.
  */
 final class UnansweredTakes {
     private static final int ENTRY_HEADER_BYTES = 17;
@@ -31,7 +31,10 @@ final class UnansweredTakes {
 
     private record Take(int program, long message, Request request) {}
 
-    /** By program, frame and place in the frame. */
+    /** A request from before the checkpoint. What it may have taken is kept under a root, which changes no object. */
+    private static final Request UNKNOWN = new Request(Refs.NULL, 0);
+
+    /** The takes, by program, frame and place in the frame. A frame that had none is here too. */
     private final Map<Integer, TreeMap<Long, Map<Integer, Request>>> requests = new HashMap<>();
 
     private long count;
@@ -48,11 +51,11 @@ final class UnansweredTakes {
             long number = head.i64();
             long resolved = head.i64();
             frames.headMap(resolved, true).clear();
+            Map<Integer, Request> frame = frames.computeIfAbsent(number, absent -> new HashMap<>());
             for (int place = 0; record.hasMore(); place++) {
                 Reader request = new Reader().slice(record, record.i32());
-                if (request.remaining() != TAKE_BYTES || request.u8() != Internals.TAKE) continue;
-                frames.computeIfAbsent(number, absent -> new HashMap<>())
-                        .putIfAbsent(place, new Request(request.i64(), ++count));
+                if (request.remaining() == TAKE_BYTES && request.u8() == Internals.TAKE)
+                    frame.putIfAbsent(place, new Request(request.i64(), ++count));
             }
         }
     }
@@ -61,15 +64,14 @@ final class UnansweredTakes {
         List<Take> takes = new ArrayList<>();
         Internals.forEachReply(state, (program, number, outcomes) -> {
             Map<Integer, Request> frame =
-                    requests.getOrDefault(program, new TreeMap<>()).getOrDefault(number, Map.of());
+                    requests.getOrDefault(program, new TreeMap<>()).get(number);
             Reader results = new Reader();
             for (int place = 0; outcomes.hasMore(); place++) {
                 if (!Internals.isNextOk(outcomes, results)) continue;
                 long message = messageIn(results, state.heap);
                 if (message == Refs.NULL) continue;
-                Request request = frame.get(place);
-                takes.add(new Take(
-                        program, message, request != null ? request : new Request(onlyChannel(state.heap), 0)));
+                Request request = frame == null ? UNKNOWN : frame.get(place);
+                if (request != null) takes.add(new Take(program, message, request));
             }
         });
         takes.sort(Comparator.comparingLong(take -> take.request.order));
@@ -89,16 +91,5 @@ final class UnansweredTakes {
                 && heap.contains(message)
                 && Arrays.equals(Images.of(heap, Refs.slot(message)), results.rest());
         return isTake ? message : Refs.NULL;
-    }
-
-    /** For a take from before the checkpoint, whose request is gone. Null if the shard has several channels. */
-    private static long onlyChannel(Heap heap) {
-        long found = Refs.NULL;
-        for (int slot = 0; slot < heap.slotCount(); slot++) {
-            if (Images.type(heap, slot) != Images.CHANNEL) continue;
-            if (found != Refs.NULL) return Refs.NULL;
-            found = heap.refAt(slot);
-        }
-        return found;
     }
 }
