@@ -38,6 +38,7 @@ public final class YardCheck {
         for (var program : programs) checkCrates(program.join(), Traffic.linesOf(lines, "put"));
         checkOthers(programs.getFirst().join(), Traffic.linesOf(lines, "listed").size());
         checkWideObjects(heap);
+        checkBlankIsAnEmptyObject(heap);
         traffic.check(lines);
         System.out.println("All is there.");
         System.exit(0);
@@ -101,6 +102,14 @@ public final class YardCheck {
             for (int i = 0; i < 100; i++) empty.put(scope, "new " + i, new Yard.Tank(i));
             Traffic.expect("a map that was empty", 100L, empty.size(scope));
             Traffic.expect("a new entry", new Yard.Tank(7), empty.get(scope, "new 7"));
+        }
+    }
+
+    private static void checkBlankIsAnEmptyObject(Driftwood heap) {
+        try (var scope = heap.scope(Traffic.PATIENCE)) {
+            View blank = scope.read(scope.getRef(scope.getRoot("unfilled"), 0));
+            Traffic.expect("a blank's type", 0, blank.type());
+            Traffic.expect("its fields", 0, blank.refCount() + blank.longCount() + blank.bytesCount());
         }
     }
 

@@ -27,6 +27,8 @@ public final class YardLoad {
         try (Scope scope = heap.scope(Traffic.PATIENCE)) {
             scope.setRoot("crates", crates.ref());
             scope.setRoot("tanks", tanks.ref());
+            Ref blank = scope.reserve(Place.onShard(1)).get(0);
+            scope.setRoot("unfilled", scope.allocate(Place.onShard(1), Draft.of(1).refs(blank)));
             scope.setRoot("empty map", HeapMap.create(heap, Yard.Tank.class).ref());
             scope.setRoot("empty list", HeapList.create(heap, Yard.Tank.class).ref());
             scope.migrate(crates.ref(), traffic.shard(crates.ref().homeShard()));

@@ -93,6 +93,8 @@ final class DescriptionLoader {
         // X2. A delivery that has been applied already must change nothing, for the object may have been written to
         // since.
         if (type == ObjectLayout.BLANK) image = deliveries.getOrDefault(ref, image);
+        // In format 2 a program could link to a blank and read it. Now a read would wait for ever for its delivery.
+        if (format == 2 && type == ObjectLayout.BLANK) Bytes.putI64(image, 0, ObjectLayout.header(0, 0, 0, 0));
         Shortcut shortcut = type == ObjectLayout.FORWARDER ? shortcuts.get(ref) : null;
         if (shortcut != null && Bytes.i64(image, ObjectLayout.refOffset(0)) == shortcut.from())
             Bytes.putI64(image, ObjectLayout.refOffset(0), shortcut.to());
