@@ -39,14 +39,14 @@ The last had three surprises.
    repeat a message for each consumer of a cluster that was stopped by the book. So only programs that the directory still lists count. The message also stays in the heap while its reply can be on its
    way, so one that has been freed has arrived.
 2. **A reply does not name its channel.** The request does, and is noted as the log is replayed.
-3. **That request may be behind the checkpoint.** The simulator met this in about one seed in four, since it pauses a taker on purpose. If the shard has one channel, that is the one. Otherwise the message is
-   kept under a root, which `convert` prints.
+3. **That request may be behind the checkpoint.** The simulator met this in about one seed in four, since it pauses a taker on purpose. The message is then
+   kept under a root, which `convert` prints. To take a shard's only channel for the one [was wrong](bugs/convert-makes-object-a-message.md).
 
 A message that an expired program's successor had yet to ask about is not put back. The shard can't tell it from one that was delivered weeks ago, and the release also lost it if that client ended.
 
 ## Many machines
 
-A survey is a few kilobytes, and so is the plan, unless outboxes were full. Only those travel. Each shard is built on the one node whose copy was chosen, and replication copies it to the others.
+A survey is a few kilobytes, and so is the plan, unless outboxes were full. Only those travel. Each shard is built on [every member that has the chosen state](bugs/disk-lost-in-conversion.md), and replication copies it to the others.
 
 My first thought was that every node should derive the same plan from the surveys, with a seeded generator, which saves a step. But two nodes with different sets of surveys would silently found
 two clusters, and converting the same data twice would give two clusters one id. So the plan is drawn once.

@@ -19,6 +19,7 @@ import io.driftwood.storage.Disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,16 +40,16 @@ final class PowerCuts {
         FAULTS.addAll(EnumSet.range(FaultKind.JOIN, FaultKind.ZOMBIE));
     }
 
-    private final World world = new World(null);
+    final World world = new World(null);
     private final SeededRandom random;
     private final Simulation simulation;
-    private final Cluster cluster;
-    private final Workload workload;
+    final Cluster cluster;
+    final Workload workload;
     private final FaultInjector injector;
     private final ShadowShards shadows;
-    private final SimulatedNetwork net;
+    final SimulatedNetwork net;
 
-    private PowerCuts(long seed) throws ReflectiveOperationException {
+    PowerCuts(long seed) throws ReflectiveOperationException {
         random = new SeededRandom(seed);
         var constructor = Simulation.class.getDeclaredConstructors()[0];
         constructor.setAccessible(true);
@@ -87,11 +88,7 @@ final class PowerCuts {
         if (!takesEarly) takeAndHearNothing(taker, channel);
         if (random.chance(75)) world.runUntil(this::mayHaveADecisionOnItsWay, 2 * World.SECOND);
 
-        workload.stop();
-        workload.programs().forEach(program -> program.die(true));
-        taker.process.kill(true);
-        for (Machine machine : cluster.machines()) machine.crash(true);
-        for (Machine machine : cluster.machines()) save(machine, taker.process, directory.resolve("disks/" + machine));
+        cutPower(directory, taker);
 
         injector.heal();
         cluster.machines().forEach(Machine::start);
@@ -99,6 +96,14 @@ final class PowerCuts {
         Files.write(directory.resolve("census"), new VirtualClient("census", world, net, cluster.seeds()).census());
         cluster.close();
         shadows.close();
+    }
+
+    void cutPower(Path directory, VirtualClient client) throws Exception {
+        workload.stop();
+        workload.programs().forEach(program -> program.die(true));
+        client.process.kill(true);
+        for (Machine machine : cluster.machines()) machine.crash(true);
+        for (Machine machine : cluster.machines()) save(machine, client.process, directory.resolve("disks/" + machine));
     }
 
     /** A node goes for good while others restart. The shards that are forced on then give out generations of a later epoch. */
@@ -133,10 +138,12 @@ final class PowerCuts {
             ByteBuffer bytes = disk.allocate((int) disk.size(file));
             disk.readNow(file, 0, bytes);
             Files.write(directory.resolve(file), bytes.array());
+            // The power went at one moment, however long it takes to save the disks.
+            Files.setLastModifiedTime(directory.resolve(file), FileTime.fromMillis(0));
         }
     }
 
-    private void await(String what, BooleanSupplier goal) {
+    void await(String what, BooleanSupplier goal) {
         for (long endNs = world.nowNs() + VirtualClient.PATIENCE_NS; !goal.getAsBoolean(); world.runFor(20 * World.MS))
             if (world.nowNs() > endNs || world.violation() != null)
                 throw new AssertionError("waited in vain until " + what + ": " + world.violation());

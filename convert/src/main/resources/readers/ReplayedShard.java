@@ -5,7 +5,12 @@ import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +53,7 @@ final class ReplayedShard implements AutoCloseable {
         shard.apply(entry);
     }
 
-    /** Whether it was ever used, its latest cycle, its {@code Extent} and its {@code LooseEnds}. */
+    /** Whether it was ever used, its latest cycle, its {@code Extent}, its {@code LooseEnds} and its digest. */
     void writeSummary(Writer out) throws ReflectiveOperationException {
         out.bool(heap.allocated() > 0);
         out.i64((long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle"));
@@ -59,6 +64,18 @@ final class ReplayedShard implements AutoCloseable {
                 .toList();
         out.list(shortening, (move, to) -> to.i64(move.home).i64(move.object).i64(move.copy));
         takes.write(state, out);
+        out.string(digest());
+    }
+
+    /** It leaves out where the log ends, since the last entries often change nothing that crosses over. */
+    private String digest() {
+        try {
+            var digest = MessageDigest.getInstance("SHA-256");
+            describe(0, new Description(new DigestOutputStream(OutputStream.nullOutputStream(), digest)));
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private void writeExtent(Writer out) {

@@ -65,6 +65,13 @@ final class ConvertCommand implements Runnable {
             description = "For a backup, or a cluster from before they had names. No cluster may have had it.")
     private String name = "";
 
+    @Option(
+            names = "--allow-staggered",
+            scope = ScopeType.INHERIT,
+            description =
+                    "You vouch that the directories are of one stop, though their nodes ended at different times.")
+    private boolean allowsStaggered;
+
     @Option(names = "--verbose", scope = ScopeType.INHERIT, description = "Names each file that is moved.")
     private boolean isVerbose;
 
@@ -75,6 +82,7 @@ final class ConvertCommand implements Runnable {
     private void with(Work work) {
         Consumer<String> print = System.out::println;
         try (var converter = new Converter(release, print, isVerbose ? print : _ -> {})) {
+            if (allowsStaggered) converter.allowStaggered();
             work.run(converter);
         } catch (IOException e) {
             throw new CommandException("cannot convert: " + e
@@ -162,7 +170,7 @@ final class ConvertCommand implements Runnable {
 
         @Override
         public void run() {
-            parent.with(converter -> InPlaceConversion.undo(converter, directory));
+            parent.with(converter -> InPlaceConversion.undo(converter, directory, parent.without()));
         }
     }
 

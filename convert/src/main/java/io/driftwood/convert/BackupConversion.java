@@ -50,12 +50,13 @@ public final class BackupConversion {
         List<Survey> surveys = new ArrayList<>();
         for (Path source : sources) {
             try {
-                surveys.add(Survey.read(surveys.size(), Reader.of(release.survey(source))));
+                surveys.add(Survey.read(
+                        surveys.size(), Survey.Age.of(source).inBackup(), Reader.of(release.survey(source))));
             } catch (Release.Unreadable e) {
                 throw new ConversionException("cannot use " + source + ": " + e.getMessage());
             }
         }
-        var planner = new ConversionPlanner(surveys, without);
+        var planner = converter.planner(format, surveys, without);
         // F4: a node with an empty disk must not join what may be left of the cluster that the backup is of.
         if (name.equals(planner.formerName()))
             throw new ConversionException(

@@ -11,17 +11,19 @@ import java.util.function.Consumer;
 
 /** A file that an operator carries between machines. It says what it is, and shows whether it has arrived whole. */
 enum CarriedFile {
-    SURVEY("survey"),
-    PLAN("plan");
+    SURVEY("survey", ", second edition"),
+    PLAN("plan", "");
 
     private final String noun;
+    private final String edition;
 
-    CarriedFile(String noun) {
+    CarriedFile(String noun, String edition) {
         this.noun = noun;
+        this.edition = edition;
     }
 
     private String title() {
-        return "A " + noun + " for converting to Driftwood's format " + FileFormat.VERSION;
+        return "A " + noun + " for converting to Driftwood's format " + FileFormat.VERSION + edition;
     }
 
     void write(Path file, Consumer<Writer> body) throws IOException {

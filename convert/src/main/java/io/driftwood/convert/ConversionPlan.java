@@ -1,6 +1,7 @@
 package io.driftwood.convert;
 
 import io.driftwood.founding.FoundingPlan;
+import io.driftwood.node.SavedCluster;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
@@ -17,7 +18,7 @@ record ConversionPlan(int format, FoundingPlan founding, List<Share> shares, Loo
      * One directory's part.
      *
      * @param guard as in its {@link Survey}
-     * @param chosen the copies that it has and that the shards go on from
+     * @param chosen those of its copies that have the state which their shard goes on from
      */
     record Share(long guard, String address, List<Chosen> chosen) {}
 
@@ -26,6 +27,11 @@ record ConversionPlan(int format, FoundingPlan founding, List<Share> shares, Loo
     @Nullable
     Share shareOf(long guard) {
         return shares.stream().filter(share -> share.guard == guard).findFirst().orElse(null);
+    }
+
+    /** Whether a directory with this owner is of the cluster that this plan founds. */
+    boolean hasMade(@Nullable SavedCluster owner) {
+        return owner != null && owner.map().cluster() == founding.map().cluster();
     }
 
     void write(Writer out) {

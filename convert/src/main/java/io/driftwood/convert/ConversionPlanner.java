@@ -72,6 +72,12 @@ final class ConversionPlanner {
         if (!former.hadLoss()) OneStop.checkReferences(chosen);
     }
 
+    /** See {@link OneStop#checkStoppedTogether}. */
+    void checkStoppedTogether() {
+        OneStop.checkStoppedTogether(
+                choices.values().stream().map(CopyChoice::copy).toList(), byNode.values());
+    }
+
     private void checkOneCluster() {
         Map<String, Survey> byAddress = new HashMap<>();
         Map<Long, Survey> byCluster = new TreeMap<>();
@@ -94,7 +100,8 @@ final class ConversionPlanner {
         }
         for (Survey survey : surveys) {
             NodeEntry node = map.nodeAt(survey.address());
-            if (node != null) byNode.put(node.id(), survey);
+            // A disk may have been lost since it was surveyed.
+            if (node != null && !without.contains(node.address())) byNode.put(node.id(), survey);
         }
         List<String> missing = new ArrayList<>();
         for (NodeEntry node : map.nodes()) {
@@ -129,11 +136,17 @@ final class ConversionPlanner {
     }
 
     private CopyChoice choose(int shard) {
-        ShardEntry entry = map.shard(shard);
-        List<Integer> placed =
-                entry == null ? List.of() : IntStream.of(entry.nodes()).boxed().toList();
         return CopyChoice.of(
-                shard, byNode, committedIn(shard), placed, former.epochs().getOrDefault(shard, 0));
+                shard,
+                byNode,
+                committedIn(shard),
+                placed(shard),
+                former.epochs().getOrDefault(shard, 0));
+    }
+
+    private List<Integer> placed(int shard) {
+        ShardEntry entry = map.shard(shard);
+        return entry == null ? List.of() : IntStream.of(entry.nodes()).boxed().toList();
     }
 
     /** @param nameIfNone asked only if the cluster has had none. It may be empty too */
@@ -147,16 +160,28 @@ final class ConversionPlanner {
                     "a cluster of that release had no name, and now needs one. Give it with --cluster");
         NodeSettings.checkClusterName(name);
         List<ShardCopy> sources = new ArrayList<>();
-        choices.forEach((shard, choice) -> sources.add(new ShardCopy(shard, choice.node(), FoundingDisk.POSITION)));
+        choices.forEach((shard, choice) -> {
+            for (int node : builders(shard, choice)) sources.add(new ShardCopy(shard, node, FoundingDisk.POSITION));
+        });
         FoundingPlan founding = FoundingPlan.draw(
-                name, map.withAncestry(ancestry()), absent, sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random);
+                name, map.withAncestry(ancestry()), absent, sources, Set.of(), FoundingPlan.OtherCopies.KEEP, random);
         LooseEnds looseEnds = LooseEnds.of(choices.values().stream()
                 .map(choice -> ((OfShard) choice.copy().content()).looseEnds())
                 .toList());
         // With no copy of the directory, any program may still have been waiting for its message.
         if (directory != null) looseEnds = looseEnds.withTakesOnlyOf(Set.copyOf(directory.programs()));
         return new ConversionPlan(
-                format, founding, surveys.stream().map(this::shareOf).toList(), looseEnds);
+                format,
+                founding,
+                surveys.stream().map(survey -> shareOf(survey, sources)).toList(),
+                looseEnds);
+    }
+
+    /** Every member that can convert the shard does, so that the loss of one disk does not take it away. */
+    private List<Integer> builders(int shard, CopyChoice choice) {
+        List<Integer> members =
+                choice.alike(byNode).stream().filter(placed(shard)::contains).toList();
+        return members.isEmpty() ? List.of(choice.node()) : members;
     }
 
     String formerName() {
@@ -175,12 +200,12 @@ final class ConversionPlanner {
         return Ancestry.converted(era, mayLackTypes ? era : 0);
     }
 
-    private Share shareOf(Survey survey) {
-        List<Chosen> chosen = new ArrayList<>();
-        choices.forEach((shard, choice) -> {
-            if (byNode.get(choice.node()) == survey)
-                chosen.add(new Chosen(shard, choice.copy().end().index()));
-        });
+    private Share shareOf(Survey survey, List<ShardCopy> sources) {
+        List<Chosen> chosen = sources.stream()
+                .filter(source -> byNode.get(source.node()) == survey)
+                .map(source -> Objects.requireNonNull(survey.copyOf(source.shard())))
+                .map(copy -> new Chosen(copy.group(), copy.end().index()))
+                .toList();
         return new Share(survey.guard(), survey.address(), chosen);
     }
 }

@@ -6,7 +6,6 @@ import io.driftwood.convert.LooseEnds.Take;
 import io.driftwood.server.NewFiles;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
-import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.io.IOException;
@@ -24,12 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The three steps of a conversion, for directories that are on many machines. Each may be run again, whenever it was stopped. */
 public final class Converter implements AutoCloseable {
+    static final String BEGIN_AGAIN = "To begin again, stop every node, run `convert undo` for each, and convert anew";
+
     final Consumer<String> progress;
     final SecureRandom random = new SecureRandom();
     private final @Nullable Path givenRelease;
     private final Consumer<String> changes;
     private final int blockBytes;
     private @Nullable Release release;
+    private boolean allowsStaggered;
 
     /**
      * @param release where the earlier release is, or null to build it from this checkout's history
@@ -48,6 +50,17 @@ public final class Converter implements AutoCloseable {
         this.blockBytes = blockBytes;
     }
 
+    /** The operator vouches that the directories are of one stop, though their nodes ended at different times. */
+    public void allowStaggered() {
+        allowsStaggered = true;
+    }
+
+    ConversionPlanner planner(int format, List<Survey> surveys, Set<String> without) {
+        var planner = new ConversionPlanner(surveys, without);
+        if (!allowsStaggered && !ReleasedFormat.of(format).checksBackups()) planner.checkStoppedTogether();
+        return planner;
+    }
+
     Release release(int format) throws IOException {
         if (release == null) release = Release.open(format, givenRelease, blockBytes, progress);
         if (release.format.version() != format)
@@ -64,14 +77,17 @@ public final class Converter implements AutoCloseable {
     /** Step 1, on each node's machine. From then on the earlier release refuses the directory. */
     public void survey(Path data, Path to) throws IOException {
         try (NodeDirectory directory = lock(data)) {
-            int format = directory.format().orElseThrow(() -> new ConversionException(data + " has no node's data"));
-            if (directory.isConverted()) throw new ConversionException(data + " is in the current format already");
-            if (format == FileFormat.VERSION || directory.isSwitching(format))
+            if (directory.isHalfway())
                 throw new ConversionException(
-                        data + " is half converted. Run `convert apply` again, with the same plan");
+                        data + " is half converted. Run `convert apply` again, with the same plan, or `convert undo`");
+            int format = directory.format().orElseThrow(() -> new ConversionException(data + " has no node's data"));
+            if (directory.isConverted())
+                throw new ConversionException(data + " is in the current format already. " + BEGIN_AGAIN);
+            var age = Survey.Age.of(data);
             byte[] survey = release(format).survey(data);
             long guard = directory.guard().orElseGet(random::nextLong);
-            CarriedFile.SURVEY.write(to, out -> out.i32(format).i64(guard).raw(survey, 0, survey.length));
+            CarriedFile.SURVEY.write(
+                    to, out -> age.write(out.i32(format).i64(guard)).raw(survey, 0, survey.length));
             directory.putGuard(format, guard);
         } catch (Release.Unreadable e) {
             throw new ConversionException(unreadable(data, e));
@@ -105,11 +121,11 @@ public final class Converter implements AutoCloseable {
                 int its = in.i32();
                 if (format != 0 && its != format) throw new ConversionException("the surveys are of different formats");
                 format = its;
-                all.add(Survey.read(in.i64(), in));
+                all.add(Survey.read(in.i64(), Survey.Age.read(in), in));
             }
         }
         if (all.isEmpty()) throw new ConversionException(surveys + " has no surveys");
-        ConversionPlan plan = new ConversionPlanner(all, without).planInPlace(format, () -> nameIfNone, random);
+        ConversionPlan plan = planner(format, all, without).planInPlace(format, () -> nameIfNone, random);
         CarriedFile.PLAN.write(to, plan::write);
         explain(plan);
     }
@@ -136,13 +152,19 @@ public final class Converter implements AutoCloseable {
     public void apply(Path data, Path planFile) throws IOException {
         ConversionPlan plan = ConversionPlan.read(CarriedFile.PLAN.read(planFile));
         try (NodeDirectory directory = lock(data)) {
-            if (directory.isConverted()) {
-                progress.accept(data + " is in the current format already.");
-                return;
+            boolean wasConverted = directory.isConverted();
+            if (!wasConverted) {
+                prepare(directory, plan);
+                directory.switchOver(plan.format());
             }
-            prepare(directory, plan);
-            directory.switchOver(plan.format());
-            progress.accept("Converted " + data + ". Its old files are in " + directory.kept(plan.format()) + ".");
+            // A switch that was under way has ended with the files of the plan that began it.
+            if (!plan.hasMade(directory.owner()))
+                throw new ConversionException(data + " is in the current format, but not by this plan, and nodes with"
+                        + " different plans never form a cluster. Give every node the first plan. " + BEGIN_AGAIN);
+            progress.accept(
+                    wasConverted
+                            ? data + " is in the current format already."
+                            : "Converted " + data + ". Its old files are in " + directory.kept(plan.format()) + ".");
         }
     }
 
@@ -151,7 +173,7 @@ public final class Converter implements AutoCloseable {
         Share share = plan.shareOf(directory.guard().orElse(0));
         if (share == null)
             throw new ConversionException("this plan was not made from the latest survey of " + directory.path
-                    + ". If its node was named with --without, give the node an empty directory");
+                    + ". If its node was named with --without, give the node an empty directory. " + BEGIN_AGAIN);
         if (directory.isSwitching(plan.format())) return;
         build(directory.path, directory.beginNewFiles(), plan, share);
         directory.endNewFiles();
@@ -166,7 +188,7 @@ public final class Converter implements AutoCloseable {
                         .read(source, share.chosen().stream().map(Chosen::shard).toList(), shards);
             if (!shards.left.isEmpty())
                 throw new ConversionException("the earlier release has not described all of " + source);
-            files.finish(plan.founding());
+            files.finish(plan.founding(), share.address());
         } catch (Release.Unreadable e) {
             throw new ConversionException("cannot use " + source + " any more: " + e.getMessage());
         }

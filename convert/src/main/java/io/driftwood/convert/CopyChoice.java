@@ -7,9 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,22 +44,7 @@ record CopyChoice(int node, Copy copy) {
                 throw refusal(shard, "had committed its entry " + known.index() + ", which none of these copies has");
             if (isOfAnotherPast(known, end)) throw refusal(shard, "has two pasts");
         }
-        for (List<Integer> voters : possibleVoters(best.copy, committed)) {
-            IntPredicate isLost =
-                    node -> !copies.containsKey(node) || !copies.get(node).isWhole();
-            // A power cut can leave every end in doubt, and the release then goes on. But beside a lost copy, an end
-            // that is in doubt does not prove that nothing is lost.
-            if (voters.stream().noneMatch(isLost::test)) continue;
-            List<Integer> lacking = voters.stream()
-                    .filter(node -> isLost.test(node)
-                            || Objects.requireNonNull(copies.get(node)).isEndInDoubt())
-                    .toList();
-            if (lacking.size() > voters.size() / 2)
-                throw refusal(
-                        shard,
-                        "may have confirmed writes on nodes " + lacking
-                                + " alone, and their copies are missing or may not be whole");
-        }
+        for (List<Integer> voters : possibleVoters(best.copy, committed)) checkMostAreWhole(shard, voters, byNode);
         Position latest = lackedByMost(best.copy, copies, committed);
         if (latest != null)
             throw refusal(
@@ -69,6 +52,39 @@ record CopyChoice(int node, Copy copy) {
                     "had committed its entry " + latest.index()
                             + ", which most of its copies lack. Some directory is from an earlier time than the rest");
         return best;
+    }
+
+    private static void checkMostAreWhole(int shard, List<Integer> voters, Map<Integer, Survey> byNode) {
+        List<Integer> lacking = new ArrayList<>();
+        List<String> putBack = new ArrayList<>();
+        boolean isAnyLost = false;
+        for (int node : voters) {
+            Survey survey = byNode.get(node);
+            Copy copy = survey == null || survey.age().isCopy() ? null : survey.copyOf(shard);
+            if (survey != null && survey.age().isCopy()) putBack.add(survey.address());
+            isAnyLost |= copy == null || !copy.isWhole();
+            if (copy == null || !copy.isWhole() || copy.isEndInDoubt()) lacking.add(node);
+        }
+        // A power cut can leave every end in doubt, and the release then goes on. But beside a lost copy, an end
+        // that is in doubt does not prove that nothing is lost.
+        if (!isAnyLost || lacking.size() <= voters.size() / 2) return;
+        String doubt = "may have confirmed writes on nodes " + lacking + " alone, and ";
+        if (putBack.isEmpty()) throw refusal(shard, doubt + "their copies are missing or may not be whole");
+        throw new ConversionException("shard " + shard + " " + doubt + "the data of " + String.join(" and ", putBack)
+                + " was put back from a copy, so to convert it could lose data. Use the nodes' own directories, or"
+                + " `convert backup` for a copy of the whole cluster. If a copy is its node's latest data, delete the"
+                + " files `stopped` and `copied` in it, and convert again");
+    }
+
+    /** The nodes whose copies come to the same state as this one, which is among them. */
+    List<Integer> alike(Map<Integer, Survey> byNode) {
+        var copies = copiesOf(copy.group(), byNode);
+        copies.values().removeIf(other -> !digestOf(other).equals(digestOf(copy)));
+        return List.copyOf(copies.keySet());
+    }
+
+    private static String digestOf(Copy copy) {
+        return ((Survey.OfShard) copy.content()).digest();
     }
 
     static NavigableMap<Integer, Copy> copiesOf(int group, Map<Integer, Survey> byNode) {

@@ -1,9 +1,12 @@
 package io.driftwood.convert;
 
+import io.driftwood.node.SavedCluster;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DirectoryLock;
 import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.FileTrees;
+import io.driftwood.server.disk.ReadOnlyDisk;
+import io.driftwood.server.disk.Seal;
 import io.driftwood.storage.FileFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory, locked, on its way from one format to another. It may be a mount point, so all happens inside it.
@@ -25,7 +29,8 @@ import java.util.stream.Stream;
  * converted/                       the same, once they are all durable
  * format-N.partial/                the old files, while they are moved there
  * format-N/                        the same, once they all have been. It stays, until the operator deletes it
- * format-M.undone/                 the new files, if the operator has gone back
+ * format-M.undoing/                the new files, while the operator goes back
+ * format-M.undone/                 the same, once they have all been moved. The next time it is format-M.undone.2
  * </pre>
  *
  * Each step is one rename, and which of these exist says which step is next.
@@ -37,7 +42,8 @@ final class NodeDirectory implements AutoCloseable {
     private static final int NUMBER_AT = 32;
 
     /** What the nodes of any release have kept, but for the lock. An operator's own files stay where they are. */
-    private static final String NODES_FILE = "(log|checkpoint|record)-.*|reserve|stopped|stopping|copied|incomplete";
+    private static final String NODES_FILE =
+            "(log|checkpoint|record)-.*|reserve(@\\d+)?|stopped|stopping|copied|incomplete";
 
     final Path path;
     private final DirectoryLock lock;
@@ -65,6 +71,43 @@ final class NodeDirectory implements AutoCloseable {
     /** Whether the old files may have begun to move, so that only {@link #switchOver} can go on. */
     boolean isSwitching(int format) throws IOException {
         return guard().isPresent() && (Files.exists(partial(format)) || Files.exists(kept(format)));
+    }
+
+    /** Whether a switch, or its undoing, has begun and not ended. */
+    boolean isHalfway() throws IOException {
+        return isSwitching(formerFormat()) || (guard().isPresent() && hasNewFiles());
+    }
+
+    /** Whether its node has been left out of a conversion, and has not started since. */
+    boolean isEmptied() throws IOException {
+        return guard().isEmpty() && nodesFiles(path).isEmpty();
+    }
+
+    boolean hasNewFiles() throws IOException {
+        return DirectoryFormat.versions(path).contains(FileFormat.VERSION);
+    }
+
+    /** Whose the new files that are in place are, if anyone's. */
+    @Nullable
+    SavedCluster owner() throws IOException {
+        var files = Seal.measure(path);
+        files.remove(GUARD);
+        return SavedCluster.on(new ReadOnlyDisk(path, files));
+    }
+
+    /** Whether old files have been put aside, and show no sign that any has been deleted. */
+    boolean keepsOldFiles() throws IOException {
+        Path kept = kept(formerFormat());
+        if (Files.notExists(kept) || DirectoryFormat.versions(kept).isEmpty()) return false;
+        Seal seal = Seal.read(kept);
+        return seal == null || seal.difference(Seal.measure(kept)) == null;
+    }
+
+    /** That of the files which have been put aside, or 0. */
+    private int formerFormat() {
+        int format = FileFormat.VERSION - 1;
+        while (format > 0 && Files.notExists(kept(format)) && Files.notExists(partial(format))) format--;
+        return format;
     }
 
     OptionalLong guard() throws IOException {
@@ -130,30 +173,37 @@ final class NodeDirectory implements AutoCloseable {
         changes.accept("deleted " + path.resolve(GUARD));
     }
 
+    /** An operator may have copied the old files back. */
+    void checkHasOnePast() throws IOException {
+        int format = formerFormat();
+        if (Files.exists(kept(format))
+                && !nodesFiles(kept(format)).isEmpty()
+                && DirectoryFormat.versions(path).contains(format))
+            throw new ConversionException("both " + path + " and " + kept(format) + " have files of format " + format);
+    }
+
     /**
-     * Puts the old files back, from wherever a conversion or an earlier call got to, and the new ones aside. Returns whether there
+     * Puts any old files back, from wherever a conversion or an earlier call got to, and the new ones aside. Returns whether there
      * was anything to do.
      *
      * @param number for the guard meanwhile. No plan may have it, or that could switch the directory again when it is half undone
      */
     boolean undo(long number) throws IOException {
-        int format = FileFormat.VERSION - 1;
-        while (format > 0 && Files.notExists(kept(format)) && Files.notExists(partial(format))) format--;
+        int format = formerFormat();
         boolean hasSwitched = Files.exists(kept(format))
-                && (guard().isPresent() || !nodesFiles(kept(format)).isEmpty());
-        if (!hasSwitched && guard().isEmpty()) return false;
-        Path undone = path.resolve("format-" + FileFormat.VERSION + ".undone");
-        if (hasSwitched && DirectoryFormat.versions(path).contains(format))
-            throw new ConversionException("both " + path + " and " + kept(format) + " have files of format " + format);
-        if (guard().isEmpty() && Files.exists(undone))
-            throw new ConversionException(undone + " is from an earlier time that you went back. Move it away first");
+                && (guard().isPresent()
+                        || hasNewFiles()
+                        || !nodesFiles(kept(format)).isEmpty());
+        if (!hasSwitched && !hasNewFiles() && guard().isEmpty()) return false;
         writeGuard(number);
-        if (hasSwitched) {
-            DurableFiles.createDirectories(undone);
-            for (Path file : nodesFiles(path)) move(file, undone.resolve(file.getFileName()));
-            // This name says that the files which are in place are old ones too.
-            move(kept(format), partial(format));
+        Path undoing = path.resolve("format-" + FileFormat.VERSION + ".undoing");
+        if (hasSwitched ? !nodesFiles(path).isEmpty() : hasNewFiles()) DurableFiles.createDirectories(undoing);
+        if (Files.exists(undoing)) {
+            for (Path file : nodesFiles(path)) move(file, undoing.resolve(file.getFileName()));
+            move(undoing, nextUndone());
         }
+        // This name says that the files which are in place are old ones too.
+        if (hasSwitched) move(kept(format), partial(format));
         if (Files.exists(partial(format))) {
             for (Path file : nodesFiles(partial(format))) move(file, path.resolve(file.getFileName()));
             DurableFiles.delete(partial(format));
@@ -161,6 +211,13 @@ final class NodeDirectory implements AutoCloseable {
         beginNewFiles();
         removeGuard();
         return true;
+    }
+
+    private Path nextUndone() {
+        String name = "format-" + FileFormat.VERSION + ".undone";
+        Path next = path.resolve(name);
+        for (int time = 2; Files.exists(next); time++) next = path.resolve(name + "." + time);
+        return next;
     }
 
     Path kept(int format) {

@@ -4,16 +4,23 @@ import io.driftwood.convert.Survey.Copy;
 import io.driftwood.convert.Survey.OfDirectory;
 import io.driftwood.convert.Survey.OfShard;
 import io.driftwood.convert.Survey.Position;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Checks that the directories are all from one stop of their cluster. Shards from different stops would point to each other's freed
  * objects. {@link CopyChoice} sees a mixture only among the members of one shard, and the directory is what ties the shards together.
  */
 final class OneStop {
+    /** Nodes that are told to stop at one moment end up to 3 s apart, since each first tries to hand its groups over. */
+    private static final long MAX_STAGGER_MS = 4000;
+
     private OneStop() {}
 
     /**
@@ -57,6 +64,47 @@ final class OneStop {
                             + " has never made");
             }
         }
+    }
+
+    /**
+     * For a release that kept no proof. Its coordinator begins a cycle whenever it starts, so shards of two stops are at different
+     * cycles, and their nodes last wrote at different times. Nodes that were stopped in turn can show both, and only the operator can
+     * tell that from a mixture.
+     */
+    static void checkStoppedTogether(Collection<Copy> shards, Collection<Survey> surveys) {
+        Map<Integer, List<Survey>> holders = new HashMap<>();
+        for (Survey survey : surveys)
+            for (Copy copy : survey.copies())
+                holders.computeIfAbsent(copy.group(), _ -> new ArrayList<>()).add(survey);
+        for (Copy behind : shards) {
+            List<Survey> its = holders.getOrDefault(behind.group(), List.of());
+            for (Copy ahead : shards) {
+                if (((OfShard) ahead.content()).cycle() <= ((OfShard) behind.content()).cycle()) continue;
+                List<Survey> apart = holders.getOrDefault(ahead.group(), List.of()).stream()
+                        .filter(one -> its.stream().allMatch(other -> areApart(one, other)))
+                        .toList();
+                // It takes two nodes to confirm a write.
+                if (apart.size() >= 2)
+                    throw new ConversionException(
+                            "shard " + ahead.group() + " has had a later cycle than shard " + behind.group()
+                                    + ", and their nodes last wrote at different times: " + times(apart) + ", but "
+                                    + times(its)
+                                    + ". Some data directory may be from an earlier time than the rest, so to convert these could lose"
+                                    + " data. Use the directories of one stop. If you know that they are, add --allow-staggered");
+            }
+        }
+    }
+
+    /** Either may be the later, since a copy that is put back may get new times. */
+    private static boolean areApart(Survey one, Survey other) {
+        return Math.abs(one.age().writtenMs() - other.age().writtenMs()) > MAX_STAGGER_MS;
+    }
+
+    private static String times(List<Survey> surveys) {
+        return surveys.stream()
+                .map(survey -> survey.address() + " at "
+                        + Instant.ofEpochSecond(survey.age().writtenMs() / 1000))
+                .collect(Collectors.joining(", "));
     }
 
     private static ConversionException mixed(String what) {

@@ -1,11 +1,16 @@
 package io.driftwood.convert;
 
 import io.driftwood.raft.config.Lineage;
+import io.driftwood.server.disk.Seal;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +27,40 @@ import org.jspecify.annotations.Nullable;
  * @param map the one that its node had saved
  * @param committed all that its node knew to be committed, in its own logs and in others
  */
-record Survey(long guard, String address, String name, FormerMap map, List<Committed> committed, List<Copy> copies) {
+record Survey(
+        long guard, Age age, String address, String name, FormerMap map, List<Committed> committed, List<Copy> copies) {
+    /**
+     * What the file system shows of how old the directory is.
+     *
+     * @param isCopy whether it was put back from a copy, and so may lack what its node has acknowledged (F5)
+     * @param writtenMs when its files were last changed, by its machine's clock
+     */
+    record Age(boolean isCopy, long writtenMs) {
+        static Age of(Path directory) throws IOException {
+            long writtenMs = 0;
+            for (String file : Seal.measure(directory).keySet()) {
+                if (!file.equals(NodeDirectory.GUARD))
+                    writtenMs = Math.max(
+                            writtenMs,
+                            Files.getLastModifiedTime(directory.resolve(file)).toMillis());
+            }
+            return new Age(Seal.isCopy(directory), writtenMs);
+        }
+
+        /** A backup is meant to be a copy, and nothing that came after it counts. */
+        Age inBackup() {
+            return new Age(false, writtenMs);
+        }
+
+        Writer write(Writer out) {
+            return out.bool(isCopy).i64(writtenMs);
+        }
+
+        static Age read(Reader in) {
+            return new Age(in.bool(), in.i64());
+        }
+    }
+
     /** A place in a log, and the members that were in force there. */
     record Position(int epoch, int term, long index, Lineage lineage, List<Integer> voters, List<Integer> learners) {
         /** Raft's order of logs by their ends, with the epoch before all. */
@@ -64,7 +102,7 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
                     in.list(Position::read),
                     group == Refs.DIRECTORY
                             ? new OfDirectory(FormerMap.read(in), in.list(Reader::i32), in.i64(), in.i64())
-                            : new OfShard(in.bool(), in.i64(), Extent.read(in), LooseEnds.read(in)));
+                            : new OfShard(in.bool(), in.i64(), Extent.read(in), LooseEnds.read(in), in.string()));
         }
     }
 
@@ -77,8 +115,9 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
     /**
      * @param wasUsed whether it has ever had an object
      * @param cycle the latest that it has taken part in, or 0
+     * @param digest of its description. Copies that have the same one are converted to the same state
      */
-    record OfShard(boolean wasUsed, long cycle, Extent extent, LooseEnds looseEnds) implements Content {}
+    record OfShard(boolean wasUsed, long cycle, Extent extent, LooseEnds looseEnds, String digest) implements Content {}
 
     /**
      * @param slots how many a shard has ever used
@@ -120,9 +159,10 @@ record Survey(long guard, String address, String name, FormerMap map, List<Commi
         }
     }
 
-    static Survey read(long guard, Reader in) {
+    static Survey read(long guard, Age age, Reader in) {
         return new Survey(
                 guard,
+                age,
                 in.string(),
                 in.string(),
                 FormerMap.read(in),

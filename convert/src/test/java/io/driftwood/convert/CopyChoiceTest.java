@@ -25,6 +25,7 @@ class CopyChoiceTest {
     private final List<Position> committed = new ArrayList<>();
 
     private final List<Integer> doubted = new ArrayList<>();
+    private final List<Integer> putBack = new ArrayList<>();
 
     private static Position at(int term, long index) {
         return new Position(0, term, index, Lineage.NONE, VOTERS, List.of());
@@ -36,9 +37,23 @@ class CopyChoiceTest {
                 isWhole,
                 doubted.contains(node),
                 List.of(recent),
-                new OfShard(true, 0, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
+                new OfShard(
+                        true,
+                        0,
+                        new Survey.Extent(0, Map.of()),
+                        LooseEnds.of(List.of()),
+                        "at " + recent[recent.length - 1].index()));
         var map = new FormerMap(ClusterMap.EMPTY, Map.of(), false, false);
-        surveys.put(node, new Survey(node, "n" + node, "test", map, List.of(), List.of(copy)));
+        surveys.put(
+                node,
+                new Survey(
+                        node,
+                        new Survey.Age(putBack.contains(node), 0),
+                        "n" + node,
+                        "test",
+                        map,
+                        List.of(),
+                        List.of(copy)));
         committed.add(recent[0]);
     }
 
@@ -85,6 +100,16 @@ class CopyChoiceTest {
         give(2, false, at(1, 5));
         assertRefused("nodes [2, 3] alone");
         give(3, true, at(1, 4));
+        assertEquals(2, chosen());
+    }
+
+    @Test
+    void soDoesADirectoryThatWasPutBackFromACopy() {
+        putBack.add(1);
+        give(1, true, at(1, 5));
+        give(3, true, at(1, 5));
+        assertRefused("the data of n1 was put back from a copy");
+        give(2, true, at(1, 5), at(1, 9));
         assertEquals(2, chosen());
     }
 

@@ -10,10 +10,12 @@ import io.driftwood.convert.Survey.OfDirectory;
 import io.driftwood.convert.Survey.OfShard;
 import io.driftwood.convert.Survey.Position;
 import io.driftwood.raft.config.Lineage;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Shards that share no node may each be sound, and still be from different stops. */
@@ -45,7 +47,7 @@ class OneStopTest {
 
     private void check(int epoch, long cycle) {
         Copy shard = copy(
-                1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of())));
+                1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
         OneStop.check(directory, List.of(at(0, 50)), List.of(shard));
     }
 
@@ -75,8 +77,8 @@ class OneStopTest {
     private static void checkReference(int slot, int targetsEpoch) {
         LooseEnds none = LooseEnds.of(List.of());
         OneStop.checkReferences(List.of(
-                copy(1, at(0, 7), new OfShard(true, 0, new Survey.Extent(1, Map.of(2, slot)), none)),
-                copy(2, at(targetsEpoch, 7), new OfShard(true, 0, new Survey.Extent(10, Map.of()), none))));
+                copy(1, at(0, 7), new OfShard(true, 0, new Survey.Extent(1, Map.of(2, slot)), none, "")),
+                copy(2, at(targetsEpoch, 7), new OfShard(true, 0, new Survey.Extent(10, Map.of()), none, ""))));
     }
 
     @Test
@@ -86,6 +88,42 @@ class OneStopTest {
         String said = String.valueOf(assertThrows(ConversionException.class, () -> checkReference(10, 0))
                 .getMessage());
         assertTrue(said.contains("shard 2 has never made"), said);
+    }
+
+    /** Shard 1 is at cycle 9, and shard 2 at this one. Each has three nodes of its own, which last wrote at these seconds. */
+    private static void checkStops(long cycle, int... seconds) {
+        List<Copy> shards = List.of(shardAt(1, 9), shardAt(2, cycle));
+        var map = new Survey.FormerMap(ClusterMap.EMPTY, Map.of(), false, false);
+        List<Survey> surveys = IntStream.range(0, seconds.length)
+                .mapToObj(node -> new Survey(
+                        node,
+                        new Survey.Age(false, 1000L * seconds[node]),
+                        "n" + node,
+                        "",
+                        map,
+                        List.of(),
+                        List.of(shards.get(node / 3))))
+                .toList();
+        OneStop.checkStoppedTogether(shards, surveys);
+    }
+
+    private static Copy shardAt(int shard, long cycle) {
+        return copy(
+                shard, at(0, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
+    }
+
+    @Test
+    void shardsThatDifferInBothCycleAndTimeAreOfTwoStops() {
+        assertThrows(ConversionException.class, () -> checkStops(10, 0, 0, 0, 60, 60, 60));
+        assertThrows(ConversionException.class, () -> checkStops(10, 90, 90, 90, 60, 60, 60));
+        assertThrows(ConversionException.class, () -> checkStops(10, 0, 0, 0, 0, 60, 60));
+        assertDoesNotThrow(() -> checkStops(10, 0, 0, 0, 1, 1, 60));
+    }
+
+    @Test
+    @KnownBug("two-stops-converted")
+    void twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes() {
+        assertThrows(ConversionException.class, () -> checkStops(10, 90, 90, 90, 90, 90, 90));
     }
 
     @Test

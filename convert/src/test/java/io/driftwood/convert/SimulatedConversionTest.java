@@ -1,6 +1,5 @@
 package io.driftwood.convert;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,7 +10,6 @@ import io.driftwood.server.disk.Seal;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.testing.Slow;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,7 +29,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 class SimulatedConversionTest {
     private static final int SEEDS = Integer.getInteger("conversions", 12);
     private static final int THREADS = 4;
-    private static final int SIMULATED_BLOCK_BYTES = 64;
 
     /** How often each of the rarer things has been met. */
     private final Map<String, Integer> met = new ConcurrentSkipListMap<>();
@@ -67,14 +63,14 @@ class SimulatedConversionTest {
     private void compareWithTheReleaseOf(int version, Path temporary) throws Exception {
         format = version;
         scratch = temporary;
-        release = ReleaseJars.fromHistory(format, System.out::println);
-        compilePowerCuts();
+        var simulator = new ReleaseSimulator(format, scratch);
+        release = simulator.release;
         try (var threads = Executors.newFixedThreadPool(THREADS)) {
             List<Future<?>> runs = new ArrayList<>();
             for (int thread = 0; thread < THREADS; thread++) {
                 int[] seeds = IntStream.iterate(1 + thread, seed -> seed <= SEEDS, seed -> seed + THREADS)
                         .toArray();
-                runs.add(threads.submit(() -> run(seeds)));
+                runs.add(threads.submit(() -> run(simulator, seeds)));
             }
             for (Future<?> run : runs) {
                 try {
@@ -89,45 +85,8 @@ class SimulatedConversionTest {
             assertTrue(met.getOrDefault(rare, 0) > 0, "no seed has met " + rare + ": " + met);
     }
 
-    private String classPathOfRelease() throws IOException {
-        return String.join(
-                File.pathSeparator,
-                Stream.concat(
-                                Stream.of(scratch),
-                                list(release).stream()
-                                        .filter(file -> file.toString().endsWith(".jar")))
-                        .map(Path::toString)
-                        .toList());
-    }
-
-    private void compilePowerCuts() throws IOException {
-        String[] arguments = {
-            "-proc:none",
-            "-d",
-            scratch.toString(),
-            "-cp",
-            classPathOfRelease(),
-            "src/test/resources/PowerCuts.java",
-            "src/test/java/io/driftwood/convert/VirtualClient.java"
-        };
-        assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments));
-    }
-
-    private boolean run(int[] seeds) throws Exception {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + release.resolve("command.options"),
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                classPathOfRelease(),
-                "io.driftwood.convert.PowerCuts",
-                scratch.toString()));
-        for (int seed : seeds) command.add(String.valueOf(seed));
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String said = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertEquals(0, process.waitFor(), said);
+    private boolean run(ReleaseSimulator simulator, int[] seeds) throws Exception {
+        simulator.run("PowerCuts", seeds);
         for (int seed : seeds) {
             try {
                 check(scratch.resolve(String.valueOf(seed)), new SeededRandom(seed));
@@ -167,7 +126,7 @@ class SimulatedConversionTest {
             if (random.chance(2)) throw new Interruption();
         };
         Set<String> without = new HashSet<>();
-        try (var converter = new Converter(release, _ -> {}, interrupter, SIMULATED_BLOCK_BYTES)) {
+        try (var converter = new Converter(release, _ -> {}, interrupter, ReleaseSimulator.BLOCK_BYTES)) {
             while (true) {
                 try {
                     InPlaceConversion.run(converter, top, without, () -> "simulated");
@@ -241,7 +200,7 @@ class SimulatedConversionTest {
         return lines.stream().filter(line -> line.startsWith(start)).toList();
     }
 
-    private static Map<String, Integer> hashes(Path directory) throws IOException {
+    static Map<String, Integer> hashes(Path directory) throws IOException {
         Map<String, Integer> hashes = new TreeMap<>();
         if (Files.notExists(directory)) return hashes;
         for (String file : Seal.measure(directory).keySet())
@@ -249,7 +208,7 @@ class SimulatedConversionTest {
         return hashes;
     }
 
-    private static List<Path> list(Path directory) throws IOException {
+    static List<Path> list(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.filter(entry -> !entry.toString().contains("conversion.plan"))
                     .sorted()

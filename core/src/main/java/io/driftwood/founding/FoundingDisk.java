@@ -11,6 +11,7 @@ import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Writer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -46,11 +47,15 @@ public final class FoundingDisk {
         await(log::isDurable);
     }
 
-    /** Call it last. */
-    public void finish(FoundingPlan plan) {
+    /**
+     * Call it last.
+     *
+     * @param owner saves whose disk this is. A node at another address would give up the shards that it has been given
+     */
+    public void finish(FoundingPlan plan, BiConsumer<Storage, Runnable> owner) {
         await(() -> storage.durable() >= storage.position());
         var saved = new CompletableFuture<Boolean>();
-        plan.save(storage, () -> saved.complete(true));
+        owner.accept(storage, () -> plan.save(storage, () -> saved.complete(true)));
         await(saved::isDone);
     }
 

@@ -2,7 +2,10 @@ package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.founding.FoundingPlan;
+import io.driftwood.storage.Disk;
+import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
@@ -17,6 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record SavedCluster(String address, String name, long founding, ClusterIdentity identity) {
     private static final String RECORD = "cluster";
+
+    /** For a disk that has been made for one node of a plan. It is of no cluster until the node has carried that out. */
+    public static SavedCluster awaiting(FoundingPlan plan, String address) {
+        return new SavedCluster(address, plan.name(), 0, ClusterIdentity.NONE);
+    }
+
+    /** Whose a disk is that no node has open, once any plan on it has been carried out. Null if it is nobody's. It blocks. */
+    public static @Nullable SavedCluster on(Disk disk) {
+        var records = Storage.recordsOn(new DiskPart(disk, 0));
+        SavedCluster saved = loadFrom(records);
+        FoundingPlan plan = FoundingPlan.pendingIn(records);
+        if (plan == null) return saved;
+        return new SavedCluster(saved == null ? "" : saved.address, plan.name(), 0, plan.identity());
+    }
 
     /** Null if the disk is nobody's yet. */
     static @Nullable SavedCluster load(Storage storage) {
@@ -49,7 +66,11 @@ public record SavedCluster(String address, String name, long founding, ClusterId
         return new SavedCluster(address, plan.name(), 0, plan.identity());
     }
 
-    void save(Storage storage, Runnable whenDurable) {
+    public ClusterMap map() {
+        return identity.map();
+    }
+
+    public void save(Storage storage, Runnable whenDurable) {
         storage.putRecord(RECORD, encode(), whenDurable);
     }
 

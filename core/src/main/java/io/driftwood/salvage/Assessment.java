@@ -167,6 +167,7 @@ public record Assessment(
                             + " may yet come back, stop the rest and copy their data directories first.");
         lines.add((losses.isEmpty() ? "Nothing" : "Nothing else")
                 + " that was confirmed is lost, provided that no node was started on an old copy of its disk.");
+        if (!losses.isEmpty() && former.ancestry().isFounding()) lines.add(StatusFormat.FOUND_AGAIN);
         return lines;
     }
 

@@ -125,7 +125,7 @@ public record BackupFiles(Path directory) {
                     files.add(file.shard(), chunks);
                 }
             }
-            files.finish(plan.founding());
+            files.finish(plan.founding(), address);
         }
         Seal.writeRestored(data);
     }

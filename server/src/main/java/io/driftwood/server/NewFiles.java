@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import io.driftwood.founding.FoundingDisk;
 import io.driftwood.founding.FoundingPlan;
+import io.driftwood.node.SavedCluster;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
@@ -41,9 +42,9 @@ public final class NewFiles implements AutoCloseable {
         write(() -> files.add(shard, chunks));
     }
 
-    /** Call it last. */
-    public void finish(FoundingPlan plan) throws IOException {
-        write(() -> files.finish(plan));
+    /** Call it last. Only the node at this address can then start on the directory. */
+    public void finish(FoundingPlan plan, String address) throws IOException {
+        write(() -> files.finish(plan, SavedCluster.awaiting(plan, address)::save));
     }
 
     private void write(Runnable step) throws IOException {

@@ -357,8 +357,9 @@ public final class NodeRemoval {
         return step(group, Action.UNDECIDED, "has no leader just now, and may go on by itself.");
     }
 
-    private static Step mayLose(ShardEntry group, String doubt) {
-        return step(group, Action.SALVAGE, "can't go on, since CONFIRMED WRITES MAY BE LOST. " + doubt + SALVAGE);
+    private Step mayLose(ShardEntry group, String doubt) {
+        String remedy = map.ancestry().isFounding() ? SALVAGE + " " + StatusFormat.FOUND_AGAIN : SALVAGE;
+        return step(group, Action.SALVAGE, "can't go on, since CONFIRMED WRITES MAY BE LOST. " + doubt + remedy);
     }
 
     private boolean isUp(int node) {

@@ -10,6 +10,11 @@ public final class StatusFormat {
     public static final String BEING_FOUNDED =
             "The cluster is still being founded on restored or salvaged data, and lets no program in. That needs every node that was given the data.";
 
+    /** What to try before a salvage, while the cluster is still being founded. */
+    public static final String FOUND_AGAIN =
+            "If the cluster has not opened since it was converted or restored, DO NOT SALVAGE it. Stop every node. Then run"
+                    + " 'driftwood convert undo' and convert again with --without, or restore the backup again.";
+
     private static final int MAX_LISTED = 8;
 
     private StatusFormat() {}

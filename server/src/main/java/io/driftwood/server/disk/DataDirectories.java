@@ -16,11 +16,18 @@ public final class DataDirectories {
     /** In order. One that is inside another is not among them: it has the files from before a conversion. */
     public static List<Path> under(Path top) throws IOException {
         List<Path> found = new ArrayList<>();
-        search(top, MAX_DEPTH, found);
+        search(top, MAX_DEPTH, found, new ArrayList<>());
         return found;
     }
 
-    private static void search(Path directory, int depth, List<Path> found) throws IOException {
+    /** The same, with those in which a conversion has put all of the node's files aside. */
+    public static List<Path> withEmptiedUnder(Path top) throws IOException {
+        List<Path> found = new ArrayList<>();
+        search(top, MAX_DEPTH, found, found);
+        return found;
+    }
+
+    private static void search(Path directory, int depth, List<Path> found, List<Path> emptied) throws IOException {
         List<Path> entries;
         try (Stream<Path> all = Files.list(directory)) {
             // Only root can read what a volume has at its top.
@@ -29,9 +36,16 @@ public final class DataDirectories {
         }
         if (entries.stream().anyMatch(DataDirectories::isRecord)) {
             found.add(directory);
-            return;
+        } else if (entries.contains(directory.resolve(DirectoryLock.FILE))
+                && entries.stream().anyMatch(DataDirectories::isPutAside)) {
+            emptied.add(directory);
+        } else if (depth > 0) {
+            for (Path entry : entries) if (Files.isDirectory(entry)) search(entry, depth - 1, found, emptied);
         }
-        for (Path entry : entries) if (depth > 0 && Files.isDirectory(entry)) search(entry, depth - 1, found);
+    }
+
+    private static boolean isPutAside(Path entry) {
+        return String.valueOf(entry.getFileName()).matches("format-\\d+(\\..*)?");
     }
 
     static boolean isRecord(Path file) {

@@ -131,6 +131,16 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
         return !Objects.equals(facts.get("creationTime"), facts.get("lastModifiedTime"));
     }
 
+    /** F5: whether a stopped node's directory was put back from a copy, and has not been accepted since. */
+    public static boolean isCopy(Path directory) throws IOException {
+        Seal seal = read(directory);
+        return (seal != null && seal.showsCopy(directory)) || Files.exists(directory.resolve(COPIED_FILE));
+    }
+
+    private boolean showsCopy(Path directory) throws IOException {
+        return !origin.equals(RESTORED) && !isOriginal(directory);
+    }
+
     /** Whether it is a copy that was incomplete, and has not been accepted as an old disk since. */
     public static boolean wasIncomplete(Path directory) {
         return Files.exists(directory.resolve(INCOMPLETE_FILE));
@@ -171,7 +181,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
         Path file = directory.resolve(FILE);
         Seal seal = read(directory);
         boolean isRestored = seal != null && seal.origin.equals(RESTORED);
-        boolean isCopy = seal != null && !isRestored && !seal.isOriginal(directory);
+        boolean isCopy = seal != null && seal.showsCopy(directory);
         if (seal != null && (isRestored || isCopy)) {
             // The log is replayed from the newest segment that is there. What an old disk lacks is repaired, as for
             // any.

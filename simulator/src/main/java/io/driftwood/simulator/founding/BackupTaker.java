@@ -9,6 +9,7 @@ import io.driftwood.backup.RestorePlan;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.founding.FoundingDisk;
+import io.driftwood.node.SavedCluster;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.shard.Shard;
@@ -175,7 +176,7 @@ final class BackupTaker implements BackupRun.Destination {
                 return in.hasMore();
             });
         }
-        writer.finish(plan.founding());
+        writer.finish(plan.founding(), SavedCluster.awaiting(plan.founding(), address)::save);
         disk.crash();
         return disk;
     }
