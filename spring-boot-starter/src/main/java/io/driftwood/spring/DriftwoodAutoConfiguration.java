@@ -12,9 +12,12 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.ApplicationListener;
+import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.event.ContextRefreshedEvent;
 import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
 
@@ -27,6 +30,16 @@ public final class DriftwoodAutoConfiguration {
     @Conditional(OnEmbeddedCluster.class)
     static BeanFactoryPostProcessor driftwoodEmbeddedGuard() {
         return DriftwoodAutoConfiguration::refuseOtherClusters;
+    }
+
+    /** A child context may not have this configuration, and its events are the first that a parent hears of it. */
+    @Bean
+    @Conditional(OnEmbeddedCluster.class)
+    static ApplicationListener<ContextRefreshedEvent> driftwoodEmbeddedGuardOfChildren() {
+        return event -> {
+            if (event.getApplicationContext() instanceof ConfigurableApplicationContext context)
+                refuseOtherClusters(context.getBeanFactory());
+        };
     }
 
     private static void refuseOtherClusters(ConfigurableListableBeanFactory beans) {
