@@ -26,8 +26,12 @@ class KnownIssuesTest {
     @Test
     void theManualHasJustThoseThatAreOpen() throws IOException {
         String page = Files.readString(ROOT.resolve("docs/reference/known-issues.md"));
-        assertEquals(
-                open(), matches("(?m)^Open bug: \\[[\\w-]+]\\(\\.\\./\\.\\./journal/bugs/([\\w-]+)\\.md\\)", page));
+        assertEquals(open(), matches("(?m)^- \\*\\*\\[[\\w-]+]\\(\\.\\./\\.\\./journal/bugs/([\\w-]+)\\.md\\)", page));
+    }
+
+    @Test
+    void soHasTheReadme() throws IOException {
+        assertEquals(open(), matches("journal/bugs/([\\w-]+)\\.md", Files.readString(ROOT.resolve("README.md"))));
     }
 
     @Test
