@@ -1,19 +1,25 @@
 package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.collections.DamageSurvey;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.TableLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -96,5 +102,29 @@ class LostIndexLeafTest {
         assertEquals(2, reader.find(scope, BY_BAY, 199).count());
         assertEquals(
                 2, scope.<Long>transact(tx -> transactor.find(tx, BY_BAY, 199).count()));
+    }
+
+    @Test
+    @KnownBug("salvage-overlooks-unnamed-index")
+    void theSurveyFindsItThoughItsMapHasNoName() {
+        Schema schema = Schema.declare(cluster.connect(), Crate.class);
+        Scope scope = schema.scope().raw();
+        Ref map = filled(schema).ref();
+        scope.setRoot("yard", scope.allocate(Draft.of().refs(map)));
+        loseFirstLeaf(scope, map);
+        List<String> doubtful = new ArrayList<>();
+        DamageSurvey.ofNamedCollections(
+                schema.heap(), _ -> true, damaged -> doubtful.addAll(damaged.doubtfulIndexes()));
+        assertTrue(doubtful.contains("bay"));
+    }
+
+    @Test
+    @KnownBug("salvage-forgets-index")
+    void aMapWhoseHeaderHasGoneBackToBeforeAnIndexTakesWrites() {
+        Schema schema = Schema.declare(cluster.connect(), Crate.class);
+        TypedScope scope = schema.scope();
+        var map = HeapMap.create(schema, Integer.class, Crate.class);
+        scope.raw().setLong(requireNonNull(scope.raw().getRef(map.ref(), 0)), TableLayout.TAG, 1);
+        assertDoesNotThrow(() -> map.put(scope, 1, new Crate(1)));
     }
 }
