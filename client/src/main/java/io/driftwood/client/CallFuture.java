@@ -175,6 +175,8 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
             case NO_TICKET -> new NoTicketException(why);
             case LEASE_ENDED -> new LeaseEndedException(why);
             case EXPIRED -> new ExpiredException(why, failure.mayHaveRun());
+            case LOOP_FAILED ->
+                failure.mayHaveRun() ? new DriftwoodException(why, true) : new ExpiredException(why, false);
             case CLOSED -> new ClosedException(why, failure.mayHaveRun());
             case BROKEN -> new DriftwoodException(why, failure.mayHaveRun());
         };

@@ -163,7 +163,9 @@ class ClientCall extends Request implements Runnable {
         owner.checkOpen();
         promise = outcome;
         if (!isDueFixed) dueNs = owner.engine.deadline(timeoutNs);
-        owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
+        ops.trim();
+        if (!owner.engine.openCalls.makeRoomFor(ops.length(), outcome)) outcome.failed(OpenCalls.FULL);
+        else owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
         return outcome;
     }
 

@@ -3,7 +3,9 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
+import io.driftwood.transport.LoopThread;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,9 @@ final class Connection {
     private final CompletableFuture<Void> closed;
     /** Completes once its program has closed, which is just before its loop stops. */
     final CompletableFuture<Void> left = new CompletableFuture<>();
+
+    /** A loop has failed, so the cluster may still take its program for alive. */
+    volatile boolean isOwedAFarewell;
 
     /** On somebody else's loop. */
     Connection(Engine engine) {
@@ -38,18 +43,35 @@ final class Connection {
         return new Connection(options, role);
     }
 
-    /** A program can't report what a dead loop held, so it ends with any of them. */
+    /** A program can't report what a dead loop held, so it ends with any of them. To its application that is an expiry. */
     private void failed(Engine broken, Throwable thrown) {
-        LOG.error("the client's loop has failed", thrown);
-        CallFailure why = new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown);
-        broken.program.close(why, () -> {});
-        broken.stop();
-        if (broken == broken.first) {
-            stopOthers(broken);
+        isOwedAFarewell = true;
+        Engine first = broken.first;
+        String what = "the client's loop has failed: " + thrown;
+        boolean hasJoined = broken.program.id() != 0;
+        CallFailure why = hasJoined
+                ? new CallFailure(CallFailure.Kind.LOOP_FAILED, "the program's handles are void, since " + what)
+                : new CallFailure(CallFailure.Kind.BROKEN, what);
+        if (hasJoined) first.expired(why);
+        boolean isOrderly = broken.abort(why);
+        if (broken == first) {
+            stopOthers(first, other -> other.abort(why));
             left.complete(null);
+        } else if (isOrderly) {
+            first.post(() -> first.program.close(why, this::leave));
         } else {
-            engine.post(() -> engine.program.close(why, this::leave));
+            first.post(() -> {
+                throw new IllegalStateException("another of its loops has failed", thrown);
+            });
         }
+        LoopThread.callBack(() -> LOG.error("the client's loop has failed", thrown));
+    }
+
+    /** The thread of its last loop runs the task once that has stopped, or else this one does. It may run more than once. */
+    void afterItsLoops(Runnable task) {
+        if (ownLoops == null) return;
+        ownLoops.afterwards = task;
+        if (closed.isDone()) task.run();
     }
 
     /** Once the program has joined, it may have more loops. */
@@ -72,24 +94,23 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::leave));
+        engine.post(() -> engine.program.closeInOrder(engine.whyStopped(), this::leave));
         return closed.copy();
     }
 
     private void leave() {
-        stopOthers(engine);
+        stopOthers(engine, Engine::stop); // Each has been told to end before this.
         engine.stop();
         left.complete(null);
         if (ownLoops == null) closed.complete(null);
         else ownLoops.stop(engine);
     }
 
-    /** Each has been told to end before this. */
-    private void stopOthers(Engine first) {
+    private void stopOthers(Engine first, Consumer<Engine> stop) {
         for (Engine other : first.all.members()) {
             if (other == first) continue;
             other.post(() -> {
-                other.stop();
+                stop.accept(other);
                 if (ownLoops != null) ownLoops.stop(other);
             });
         }

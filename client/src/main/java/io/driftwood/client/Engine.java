@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Engine implements Actor {
     private static final int MAX_WAITING_CALLS = Limit.WAITING_CALLS.max();
     private static final int WORK_PER_TURN = 2048;
+    /** For the outcomes that a failed loop has settled to reach their callers. */
+    private static final long LAST_OUTCOMES_NS = 2_000_000_000;
+
     private static final CallFailure BEHIND = new CallFailure(CallFailure.Kind.REFUSED, Limit.WAITING_CALLS.reached());
     static final CallFailure STOPPED = new CallFailure(CallFailure.Kind.CLOSED, "the client has been closed");
 
@@ -59,10 +62,13 @@ final class Engine implements Actor {
 
     private final DroppedHandles droppedHandles = new DroppedHandles();
     private final Consumer<RootSet> release = this::release;
+    private final Consumer<CompletableFuture<?>> lookAfter = this::lookAfter;
     private final ListenerQueue listenerQueue;
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
+    final OpenCalls openCalls = new OpenCalls();
     private volatile boolean stopped;
+    private volatile @Nullable Long abortedNs;
     private volatile @Nullable CallFailure expiry;
     /** See {@link Driftwood#embed}. It is set before any caller has the client. */
     @Nullable
@@ -71,7 +77,7 @@ final class Engine implements Actor {
     /** The promises of {@link #after}. Only the loop uses it. */
     private final Set<CallFuture<Void>> timers = new LinkedHashSet<>();
 
-    private Runnable onExpiry = () -> {};
+    private volatile Runnable onExpiry = () -> {};
 
     /** Set when the program has joined. */
     volatile BooleanSupplier isClientClosed = () -> false;
@@ -149,13 +155,15 @@ final class Engine implements Actor {
     }
 
     private void start(Runnable call, CallFuture<?> promise, int maxWaiting) {
+        if (ownLoop != null) openCalls.add(promise);
         if (stopped) promise.failed(whyStopped());
         else if (!mailbox.post(call, maxWaiting)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
         else if (stopped) promise.failed(whyStopped());
     }
 
-    private void expired(CallFailure why) {
+    /** From any of the program's loops, and perhaps more than once. */
+    void expired(CallFailure why) {
         expiry = why;
         onExpiry.run();
     }
@@ -166,7 +174,11 @@ final class Engine implements Actor {
         if (expiry != null) task.run();
     }
 
-    private CallFailure whyStopped() {
+    boolean hasExpired() {
+        return expiry != null;
+    }
+
+    CallFailure whyStopped() {
         CallFailure expired = first.expiry;
         return expired == null || first.isClientClosed.getAsBoolean() ? STOPPED : expired;
     }
@@ -231,6 +243,27 @@ final class Engine implements Actor {
         for (CallFuture<Void> timer : List.copyOf(timers)) timer.failed(whyStopped());
     }
 
+    /** On the loop, after a failure that may have left anything half done: ends every call. False if that met another failure. */
+    boolean abort(CallFailure why) {
+        boolean isOrderly = abortedNs == null;
+        abortedNs = loop.nanoTime();
+        try {
+            program.close(why, () -> {});
+        } catch (RuntimeException | Error halfDone) {
+            isOrderly = false;
+        }
+        // A task that throws has left the mailbox, and those behind it have calls to end too.
+        do {
+            try {
+                stop();
+            } catch (RuntimeException | Error halfDone) {
+                isOrderly = false;
+            }
+        } while (mailbox.size() > 0);
+        openCalls.failAll(why);
+        return isOrderly;
+    }
+
     /** Through the mailbox, and so after any copy that was made of the handle. */
     private void release(RootSet rootSet) {
         post(() -> program.release(rootSet));
@@ -291,12 +324,20 @@ final class Engine implements Actor {
     <T> T await(CompletableFuture<T> future) {
         if (block != null && !future.isDone()) block.accept(future);
         // This saves the wrapper that join would throw, and its stack trace.
-        if (waiters.await(future) instanceof DriftwoodException failure) throw failure.inThisThread();
+        if (waiters.await(future, lookAfter) instanceof DriftwoodException failure) throw failure.inThisThread();
         try {
             return future.join();
         } catch (CompletionException e) {
             throw inThisThread(e);
         }
+    }
+
+    /** Now and then, on a thread that waits for the call. Its end may be behind blocked callbacks, or have been lost to a full heap. */
+    private void lookAfter(CompletableFuture<?> call) {
+        if (ownLoop != null && call instanceof CallFuture<?> callback) ownLoop.runIfItLacksAThread(callback);
+        Long sinceNs = abortedNs;
+        if (sinceNs != null && loop.nanoTime() - sinceNs > LAST_OUTCOMES_NS)
+            call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
     }
 
     private static RuntimeException inThisThread(Exception wrapper) {

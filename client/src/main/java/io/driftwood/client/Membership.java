@@ -1,11 +1,13 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.ExitHook;
 import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.LoopThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which program a client is to its cluster. When that one expires (T3), it joins as another. The new one shares nothing
+ * Which program a client is to its cluster. When that one expires (T3), or its loop fails, it joins as another. The new one shares nothing
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
  */
 final class Membership {
@@ -29,6 +31,7 @@ final class Membership {
     /** From when one program has closed until the next has joined, or the search is given up. */
     private boolean isSeeking;
 
+    private @Nullable Thread seeker;
     private @Nullable Connection joining;
 
     private volatile boolean closed;
@@ -59,33 +62,36 @@ final class Membership {
         var unused = first.left.thenRun(this::programClosed);
         if (exitHook != null) exitHook.add();
         CompletableFuture<Void> adopted = new CompletableFuture<>();
-        join(first).whenDone((nothing, failure) -> {
+        CallFuture<Void> joined = new CallFuture<>();
+        joined.whenDone((nothing, failure) -> {
             if (failure != null) {
                 adopted.completeExceptionally(failure);
                 return;
             }
             adopt(first, 0);
             adopted.complete(null);
+            first.afterItsLoops(() -> seekSuccessor(first));
         });
+        join(first, joined);
         return adopted;
     }
 
-    private CallFuture<Void> join(Connection connection) {
+    private void join(Connection connection, CallFuture<Void> joined) {
         Engine engine = connection.engine;
-        CallFuture<Void> joined = new CallFuture<>();
         long timeoutNs = Options.nanos(options.connectTimeout);
         engine.start(() -> engine.program.join(options.name, options.leaseMs, timeoutNs, joined), joined);
-        return joined;
     }
 
-    private void adopt(Connection connection, int rejoins) {
+    private synchronized void adopt(Connection connection, int rejoins) {
         Engine engine = connection.engine;
         engine.isClientClosed = () -> closed;
-        current = joinedAs(connection, rejoins, options);
+        Joined joined = joinedAs(connection, rejoins, options);
         // Posted, so that it comes after all that goes with this join. The program may have expired in the same turn.
-        if (options.rejoins && connection.hasOwnLoop()) engine.post(() -> engine.whenExpired(this::expired));
+        if (options.rejoins && connection.hasOwnLoop())
+            engine.post(() -> engine.whenExpired(() -> expired(connection)));
         connection.joined();
         if (connection.hasOwnLoop()) new ReplacementCheck(connection, options).start();
+        current = joined; // Last, so that a failure above leaves the search going.
     }
 
     private static Joined joinedAs(Connection connection, int rejoins, Options options) {
@@ -120,7 +126,8 @@ final class Membership {
     }
 
     /** On the old loop, before any of its calls has failed. */
-    private synchronized void expired() {
+    private synchronized void expired(Connection connection) {
+        if (hasExpired || connection != current.connection) return;
         hasExpired = true;
         if (closed) return;
         int id = current.id;
@@ -130,51 +137,87 @@ final class Membership {
     }
 
     private synchronized void programClosed() {
+        // A loop that failed as it joined has told nobody.
+        if (options.rejoins
+                && current.id != 0
+                && current.connection.hasOwnLoop()
+                && current.engine().hasExpired()) expired(current.connection);
         isSeeking = true;
-        if (hasExpired && !closed) tryToRejoin();
-        else end();
+        if (!hasExpired || closed) end();
     }
 
-    private synchronized void tryToRejoin() {
-        if (!isSeeking) return;
+    /** On the old program's last thread, which is kept because the process may be unable to start another. */
+    private void seekSuccessor(Connection old) {
+        while (isToSeek(old)) {
+            try {
+                if (old.isOwedAFarewell) leaveFor(old);
+                tryToRejoin().join();
+            } catch (RuntimeException | Error e) {
+                if (!isToSeek(old)) return;
+                closeJoining();
+                Throwable why = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+                LOG.warn("could not join again, and will go on trying: {}", why.getMessage());
+                Waiter.awaitAlone(gone, REJOIN_PAUSE_NS);
+            }
+        }
+    }
+
+    private synchronized boolean isToSeek(Connection old) {
+        if (!isSeeking || current.connection != old) return false;
+        if (seeker == null) seeker = Thread.currentThread();
+        return seeker == Thread.currentThread();
+    }
+
+    private synchronized void closeJoining() {
+        if (joining == null) return;
+        var unused = joining.closeAsync();
+    }
+
+    private synchronized Connection openNext() {
+        if (!isSeeking) throw CallFuture.exception(Engine.STOPPED);
+        joining = Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
+        return joining;
+    }
+
+    /** T5: only a program that joins after this is sure not to be overtaken by the old one's last writes. */
+    private void leaveFor(Connection old) {
+        Engine standIn = openNext().engine;
+        CallFuture<Void> left = new CallFuture<>();
+        long timeoutNs = Options.nanos(options.connectTimeout);
+        standIn.start(() -> standIn.program.leaveFor(old.engine.program, timeoutNs, left), left);
         try {
-            Connection next = Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
-            joining = next;
-            join(next).whenDone((nothing, failure) -> {
-                if (failure == null) succeedWith(next);
-                else tryLater(next, failure);
-            });
-        } catch (RuntimeException e) {
-            tryLater(null, e);
+            left.join();
+        } catch (CompletionException e) {
+            if (standIn.whyStopped().kind() != CallFailure.Kind.EXPIRED) throw e;
         }
+        old.isOwedAFarewell = false;
+        closeJoining();
     }
 
-    private synchronized void tryLater(@Nullable Connection failed, Throwable why) {
-        if (!isSeeking) return;
-        LOG.warn("could not join again, and will go on trying: {}", why.getMessage());
-        if (failed != null) {
-            var unused = failed.closeAsync();
-        }
-        // There is no loop to time the pause, and the JDK's shared threads are the application's to fill.
-        Thread pause = new Thread(this::rejoinAfterPause, "driftwood-rejoin");
-        pause.setDaemon(true);
-        pause.start();
+    private CompletableFuture<Void> tryToRejoin() {
+        Connection next = openNext();
+        CompletableFuture<Void> adopted = new CompletableFuture<>();
+        CallFuture<Void> joined = new CallFuture<>();
+        var unused = joined.thenRun(() -> succeedWith(next, adopted))
+                .handle((nothing, failure) ->
+                        failure == null ? adopted.complete(null) : adopted.completeExceptionally(failure));
+        join(next, joined);
+        return adopted;
     }
 
-    private void rejoinAfterPause() {
-        if (!Waiter.awaitAlone(gone, REJOIN_PAUSE_NS)) tryToRejoin();
-    }
-
-    private void succeedWith(Connection next) {
+    private void succeedWith(Connection next, CompletableFuture<Void> adopted) {
         synchronized (this) {
             if (!isSeeking) return;
+            adopt(next, current.rejoins + 1);
             isSeeking = false;
+            seeker = null;
             hasExpired = false;
             joining = null;
-            var unused = next.left.thenRun(this::programClosed);
-            adopt(next, current.rejoins + 1);
             rejoined.complete(null);
+            var unused = next.left.thenRun(this::programClosed);
         }
+        adopted.complete(null);
+        next.afterItsLoops(() -> seekSuccessor(next));
         LOG.info("joined again, as program {}", current.id);
         for (Runnable listener : listeners) {
             try {

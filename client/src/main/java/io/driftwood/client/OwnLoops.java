@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.threads.LoopDemand;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
+import io.driftwood.transport.LastSteps;
 import io.driftwood.transport.LoopThread;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,9 @@ final class OwnLoops {
     /** Completes when every loop has stopped. */
     final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
+    /** What the thread of the last loop to stop goes on to do. */
+    volatile Runnable afterwards = () -> {};
+
     private final Options options;
     private final Link.Role role;
     private final BiConsumer<Engine, Throwable> onFailure;
@@ -38,7 +42,7 @@ final class OwnLoops {
     /** Less than was asked for, once a loop could not be started. */
     private int mostLoops;
 
-    /** @param onFailure runs on the thread of a loop that has thrown, which is then gone */
+    /** @param onFailure as {@link EventLoop#onFailure} */
     OwnLoops(Options options, Link.Role role, BiConsumer<Engine, Throwable> onFailure) {
         this.options = options;
         this.role = role;
@@ -62,6 +66,8 @@ final class OwnLoops {
         /** On the new thread, while the one that has started it waits. So a program never counts on a loop that has no thread. */
         Engine makeEngine(@Nullable Engine beside) {
             Engine made = new Engine(options, loop, loop, loop::wake, loop, beside);
+            made.openCalls.maxBytes = Runtime.getRuntime().maxMemory() / 2 / options.mostLoops;
+            made.program.limitQueues(made.openCalls.maxBytes);
             loop.onRefused(made.program::turnedAwayBy).onUnresolved(made.program::unresolved);
             loop.pollWhile(made.waiters::isWorthPolling);
             if (options.lingerNs == Options.ADAPTIVE) loop.spaceTurns(() -> made.program.lingerNs(made.all.onDuty()));
@@ -80,13 +86,20 @@ final class OwnLoops {
     private Engine start(@Nullable Engine beside) {
         Running next = new Running("driftwood-" + options.name + (beside == null ? "" : "-loop-" + loops.size()));
         if (options.addresses != null) next.loop.rememberIn(options.addresses);
+        next.loop.onFailure(thrown -> {
+            if (next.engine != null) onFailure.accept(next.engine, thrown);
+        });
         next.loop.start(() -> next.makeEngine(beside));
         Engine engine = Objects.requireNonNull(next.engine);
         loops.add(next);
         unstopped.incrementAndGet();
-        var unused = next.loop.stopped().whenComplete((nothing, thrown) -> {
-            if (thrown != null) onFailure.accept(engine, thrown);
-            if (unstopped.decrementAndGet() == 0) stopped.complete(null);
+        Runnable end = () -> {
+            stopped.complete(null);
+            afterwards.run();
+        };
+        var unused = next.loop.stopped().handle((nothing, thrown) -> {
+            if (unstopped.decrementAndGet() == 0) LastSteps.insist(end);
+            return true;
         });
         return engine;
     }

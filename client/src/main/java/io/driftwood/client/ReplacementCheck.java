@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.platform.Link;
+import io.driftwood.transport.LoopThread;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,8 @@ final class ReplacementCheck {
             return;
         try {
             askNextNode(renewedNs);
-        } catch (RuntimeException e) {
-            LOG.debug("could not ask a node whose it is", e);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LoopThread.callBack(() -> LOG.debug("could not ask a node whose it is", e));
         }
     }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,49 @@ class QueueLimitsTest {
     void bytesOfRequests() {
         byte[] value = new byte[1 << 20];
         overflow(Limit.QUEUED_REQUEST_BYTES, 256, () -> async.setBytes(object, 0, value));
+    }
+
+    @Test
+    void aShardThatIsAwayGetsOnlyItsShareOfTheJavaHeap() {
+        Ref elsewhere = stage.lend(scope, Stage.id(2, 1));
+        stage.heap.engine().program.limitQueues(32 << 20);
+        int first = megabytesTakenFor(object);
+        assertTrue(first >= 16 && first < 24, first + " MB");
+        int second = megabytesTakenFor(elsewhere);
+        assertTrue(second >= 7 && second < first, second + " MB");
+    }
+
+    @Test
+    void largeCallsThatWaitElsewhereAreBoundedInBytesToo() {
+        stage.heap.engine().openCalls.maxBytes = 100_000;
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        for (int i = 0; i < 10; i++) sends.add(async.send(object, new byte[10_000]));
+        assertTrue(sends.stream().noneMatch(CompletableFuture::isDone));
+        Stage.failure(RefusedException.class, async.send(object, new byte[10_000]));
+        assertFalse(async.getLong(object, 0).isDone());
+        sends.get(0).cancel(false);
+        assertFalse(async.send(object, new byte[10_000]).isDone());
+    }
+
+    private int megabytesTakenFor(Ref target) {
+        byte[] value = new byte[1 << 20];
+        for (int taken = 0; ; taken++) {
+            CompletableFuture<?> call = async.setBytes(target, 0, value);
+            stage.turn();
+            if (call.isDone()) {
+                Stage.failure(RefusedException.class, call);
+                return taken;
+            }
+        }
+    }
+
+    @Test
+    void aRequestThatWaitsTakesLittleMoreThanItsLength() {
+        ClientCall call = new ClientCall(object.owner, 1_000_000_000, 32);
+        call.begin(Op.SET_BYTES).target(object).field(0).ops.bytes(new byte[20_000]);
+        call.begin(Op.SET_LONG).target(object).field(0).ops.i64(1);
+        stage.heap.engine().program.submit(call, stage.heap.engine().deadline(1_000_000_000));
+        assertTrue(call.ops.array().length < 23_000);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.driftwood.client;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Holds up a client's loop, as a pause of its process would. No callback can do that, since the loop would go on without it. */
 public final class HeldLoop {
@@ -22,5 +24,44 @@ public final class HeldLoop {
             ended.exceptionally(_ -> null).join();
         });
         return ended;
+    }
+
+    public static CompletableFuture<Void> callThatThrows(Driftwood heap, Error error) {
+        CallFuture<Void> call = new CallFuture<>();
+        heap.engine()
+                .start(
+                        () -> {
+                            throw error;
+                        },
+                        call);
+        return call;
+    }
+
+    public static CompletableFuture<Void> callWhoseCompletionThrows(Driftwood heap, Error error) {
+        CallFuture<Void> call = new CallFuture<>() {
+            @Override
+            public boolean complete(Void nothing) {
+                throw error;
+            }
+        };
+        heap.engine().start(() -> call.done(null), call);
+        return call;
+    }
+
+    /** A blocking call that ends in the same turn as so many others before it, each of which has the callback. */
+    public static void callBehind(Driftwood heap, int others, Runnable callback, boolean hasASecondStep) {
+        List<CallFuture<Boolean>> calls =
+                Stream.generate(CallFuture<Boolean>::new).limit(others).toList();
+        calls.forEach(other -> other.whenDone((_, _) -> callback.run()));
+        CallFuture<Boolean> own = new CallFuture<>();
+        CompletableFuture<Boolean> awaited = hasASecondStep ? own.thenQuietly(same -> same) : own;
+        heap.engine()
+                .start(
+                        () -> {
+                            calls.forEach(other -> other.done(true));
+                            own.done(true);
+                        },
+                        own);
+        heap.engine().await(awaited);
     }
 }

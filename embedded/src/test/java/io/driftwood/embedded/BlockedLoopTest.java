@@ -4,17 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.CallListener;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,6 +166,49 @@ class BlockedLoopTest {
         // One after another, they would take 40 s.
         CompletableFuture.allOf(slow.toArray(CompletableFuture[]::new)).get(10, TimeUnit.SECONDS);
         assertServes(heap);
+    }
+
+    @Test
+    void moreBlockedCallbacksThanSpareThreadsHoldUpNeitherAPlainCallNorLaterOnes(Driftwood heap) {
+        HeldLoop.callBehind(heap, 4000, this::block, false);
+        blocked.acquireUninterruptibly(2050);
+        assertServes(heap);
+    }
+
+    @Test
+    @KnownBug("many-blocked-callbacks")
+    void norACallOfSeveralStepsThatIsAnsweredAmongThem(Driftwood heap) {
+        assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
+    }
+
+    @Test
+    void callbacksThatBlockForAMomentInOneTurnAfterAnotherLeaveTheLoop(Driftwood heap) throws Exception {
+        CompletableFuture<Boolean> isAside = new CompletableFuture<>();
+        blockAgainAndAgain(heap, isAside);
+        assertTrue(isAside.get(20, TimeUnit.SECONDS));
+    }
+
+    private static void blockAgainAndAgain(Driftwood heap, CompletableFuture<Boolean> isAside) {
+        var _ = heap.after(Duration.ofMillis(10)).thenRun(() -> {
+            if (Thread.currentThread().getName().endsWith("-callback")) isAside.complete(true);
+            spinFor(200_000_000);
+            if (!isAside.isDone()) blockAgainAndAgain(heap, isAside);
+        });
+    }
+
+    /** A thread that reads a socket looks the same. */
+    private static void spinFor(long nanos) {
+        for (long beganNs = System.nanoTime(); System.nanoTime() - beganNs < nanos; ) Thread.onSpinWait();
+    }
+
+    @Test
+    void theLeaseIsRenewedDuringAGreatManyQuickCallbacks(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().lease(Duration.ofSeconds(3)));
+                Scope scope = heap.scope()) {
+            HeldLoop.callBehind(heap, 30_000, () -> spinFor(200_000), false);
+            assertNull(scope.getRoot("none"));
+            assertEquals(0, heap.rejoins());
+        }
     }
 
     @Test

@@ -1,13 +1,11 @@
 package io.driftwood.transport;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,23 +21,30 @@ import org.slf4j.LoggerFactory;
  *   <li>That one takes the loop by the same compare-and-set, with the callbacks that have yet to begin. The old thread ends
  *       when its callback does, and touches nothing more.
  *   <li>If that happens twice within {@link #ASIDE_NS}, any number of callbacks may be about to block, and each would cost
- *       all the others a wait. So for as long again, each runs on a spare thread.
+ *       all the others a wait. So for as long again, each goes to the {@link SpareThreads}. While those are all
+ *       in use, new callbacks run on the loop again, and only what follows a blocked one in its turn waits for a thread.
  * </ol>
  */
 final class CallbackQueue {
     private static final Logger LOG = LoggerFactory.getLogger(CallbackQueue.class);
+    private static final BiConsumer<Runnable, Throwable> REPORT = CallbackQueue::report;
     static final long NONE = 0;
     private static final long ASIDE_NS = 5_000_000_000L;
-    private static final int MAX_SPARE_THREADS = 2048;
+    /** A turn's callbacks get this long, however quick each is. The rest wait for the next, so that the lease is renewed. */
+    private static final long MAX_BATCH_NS = 200_000_000;
+
+    private static final int CALLBACKS_A_LOOK_AT_THE_CLOCK = 64;
 
     /** The number of the callback that the loop's thread is in, or NONE. No number comes twice, so a thread that has lost the loop cannot win it back. */
     private final AtomicLong running = new AtomicLong(NONE);
 
-    private final ThreadPoolExecutor spareThreads;
+    private final SpareThreads spareThreads;
     private final Watchdog watchdog;
+    private final Runnable inherit = this::inherit;
 
     // The rest belongs to whichever thread has the loop, and passes on through `running`.
     private List<Runnable> due = new ArrayList<>();
+    private int blocked;
     private long firstNumber;
     private long nextNumber = NONE + 1;
     private long takenOverNs = System.nanoTime() - ASIDE_NS;
@@ -47,12 +52,7 @@ final class CallbackQueue {
 
     CallbackQueue(String threadName, Watchdog.Watched loop) {
         watchdog = new Watchdog(threadName + "-watchdog", running::get, loop);
-        spareThreads =
-                new ThreadPoolExecutor(0, MAX_SPARE_THREADS, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), work -> {
-                    Thread thread = new Thread(work, threadName + "-callback");
-                    thread.setDaemon(true);
-                    return thread;
-                });
+        spareThreads = new SpareThreads(threadName + "-callback", CallbackQueue::run);
     }
 
     void start() {
@@ -64,12 +64,17 @@ final class CallbackQueue {
     }
 
     boolean isEmpty() {
-        return due.isEmpty();
+        return due.isEmpty() && !spareThreads.needsTurn();
     }
 
     /** Step 2. False if the loop has been given to another thread meanwhile: this one must then leave it alone. */
     boolean runDue(LoopThread self) {
-        if (runsAside) runAside();
+        runsAside = runsAside && System.nanoTime() - takenOverNs < ASIDE_NS;
+        if (runsAside && !spareThreads.isFull()) {
+            spareThreads.add(due);
+            due.clear();
+        }
+        spareThreads.handOut(due);
         List<Runnable> batch = due;
         int count = batch.size();
         if (count == 0) return true;
@@ -79,23 +84,33 @@ final class CallbackQueue {
         self.deferTo = null;
         running.set(first);
         watchdog.batchBegan(first);
+        long endNs = System.nanoTime() + MAX_BATCH_NS;
         for (int i = 0; i < count; i++) {
             run(batch.get(i));
+            if ((i + 1) % CALLBACKS_A_LOOK_AT_THE_CLOCK == 0 && System.nanoTime() - endNs > 0) count = i + 1;
             if (!running.compareAndSet(first + i, i == count - 1 ? NONE : first + i + 1)) return false;
         }
         self.deferTo = this;
-        batch.clear();
+        // It allocates nothing, so that a full heap cannot have them run again.
+        Collections.rotate(batch, -count);
+        for (int i = 0; i < count; i++) batch.remove(batch.size() - 1);
         // An interrupt that a callback has left behind would keep the loop from ever sleeping.
         Thread.interrupted();
         return true;
     }
 
+    /** It never throws, since the thread may have lost the loop meanwhile. */
     private static void run(Runnable callback) {
         try {
             callback.run();
         } catch (RuntimeException | Error e) {
-            LOG.error("a callback of the client's has failed", e);
+            LastSteps.insist(REPORT, callback, e);
         }
+    }
+
+    private static void report(Runnable callback, Throwable thrown) {
+        if (callback instanceof CompletableFuture<?> future) future.completeExceptionally(thrown);
+        LOG.error("a callback of the client's has failed", thrown);
     }
 
     /** Step 4, on the new thread. False if the old one has come to the end of its callbacks after all. */
@@ -105,37 +120,39 @@ final class CallbackQueue {
             number = running.get();
             if (number == NONE) return false;
         } while (!running.compareAndSet(number, NONE));
-        int blocked = (int) (number - firstNumber);
-        // Others may wait for the future whose callback has blocked. To cancel one that is done only runs what is left
-        // of those.
-        if (due.get(blocked) instanceof CompletableFuture<?> future && future.isDone())
-            tryAside(() -> future.cancel(false));
-        due = new ArrayList<>(due.subList(blocked + 1, due.size()));
-        long nowNs = System.nanoTime();
-        runsAside = nowNs - takenOverNs < ASIDE_NS;
-        takenOverNs = nowNs;
+        blocked = (int) (number - firstNumber);
+        LastSteps.insist(inherit);
         return true;
     }
 
-    /** Step 5. Those that no spare thread can be found for stay on the loop. */
-    private void runAside() {
-        runsAside = System.nanoTime() - takenOverNs < ASIDE_NS;
-        due.removeIf(this::tryAside);
+    private void inherit() {
+        // Others may wait for the future whose callback has blocked. To cancel one that is done only runs what is left
+        // of those.
+        if (due.get(blocked) instanceof CompletableFuture<?> future && future.isDone())
+            addAside(() -> future.cancel(false));
+        List<Runnable> rest = new ArrayList<>(due.subList(blocked + 1, due.size()));
+        long nowNs = System.nanoTime();
+        runsAside = nowNs - takenOverNs < ASIDE_NS;
+        if (runsAside) {
+            spareThreads.add(rest);
+            rest.clear();
+        }
+        due = rest;
+        takenOverNs = nowNs;
     }
 
-    /** Runs it on a spare thread, unless there are too many. */
-    boolean tryAside(Runnable callback) {
-        try {
-            spareThreads.execute(() -> run(callback));
-            return true;
-        } catch (RejectedExecutionException | OutOfMemoryError noThread) {
-            return false;
-        }
+    void addAside(Runnable callback) {
+        spareThreads.add(List.of(callback));
+    }
+
+    /** From any thread. */
+    void runIfItLacksAThread(Runnable callback) {
+        if (spareThreads.takeBack(callback)) run(callback);
     }
 
     /** A callback that is still running is the application's, and is left to end by itself. */
     void close() {
         watchdog.close();
-        spareThreads.shutdown();
+        spareThreads.close();
     }
 }

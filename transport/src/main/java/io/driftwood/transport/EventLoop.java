@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -49,7 +50,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private static final long MAX_DELAY_NS = Long.MAX_VALUE / 4;
 
-    private volatile LoopThread thread;
+    private volatile Thread thread;
     private final MovableIoLoop io;
     /** A node runs no application's code, and has none. */
     private final @Nullable CallbackQueue callbackQueue;
@@ -66,10 +67,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final OffloadThread offloadThread = new OffloadThread();
 
     private final Runnable sweep = this::sweep;
+    private final Runnable end = this::end;
     private final Spinner spinner = new Spinner();
     private final BooleanSupplier poll = this::poll;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private BiConsumer<String, String> onUnresolved = (address, why) -> {};
+    private @Nullable Consumer<Throwable> onFailure;
     private LongSupplier spacingNs = () -> 0;
     private BooleanSupplier isWorthPolling = () -> false;
     private LongConsumer afterTurn = nowNs -> {};
@@ -97,6 +100,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     /** The loop of a program or an operator, which only dials. */
     public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
         credentials.reload();
+        LastSteps.reserve();
         return NettyTraces.without(
                 () -> new EventLoop(threadName, new Hello(role, "", "", 0), credentials, new MemoryBudget()));
     }
@@ -184,6 +188,17 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
+    /** Before {@link #start}: who to tell, on the loop, that it has thrown and is about to end. That is repeated if memory runs out. */
+    public EventLoop onFailure(Consumer<Throwable> listener) {
+        onFailure = listener;
+        return this;
+    }
+
+    /** From any thread, which is waiting for the callback: runs it here, if it is waiting for a spare thread. */
+    public void runIfItLacksAThread(Runnable callback) {
+        if (callbackQueue != null) callbackQueue.runIfItLacksAThread(callback);
+    }
+
     /** Before {@link #start}: what answers {@link #cpuTime}. */
     public EventLoop cpuClock(LongUnaryOperator clock) {
         cpuClock = clock;
@@ -193,7 +208,14 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     /** Binds, makes the actor on the loop's thread, and returns once it is running. Throws what either threw. */
     public void start(Supplier<? extends Actor> actorFactory) {
         factory = actorFactory;
-        thread.start();
+        try {
+            thread.start();
+        } catch (OutOfMemoryError noThread) {
+            thread = Thread.currentThread(); // only its own thread can free the selector
+            shutDown();
+            stopped.completeExceptionally(noThread);
+            throw noThread;
+        }
         try {
             started.join();
         } catch (CompletionException e) {
@@ -350,7 +372,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private void run(Runnable first) {
-        LoopThread self = thread;
+        LoopThread self = (LoopThread) Thread.currentThread();
         self.deferTo = callbackQueue;
         try {
             first.run();
@@ -358,16 +380,23 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         } catch (Throwable e) {
             callbacks.fail(e);
         }
+        LastSteps.insist(end);
+    }
+
+    private void end() {
+        LoopThread self = (LoopThread) Thread.currentThread();
+        if (failure != null && onFailure != null) onFailure.accept(failure);
+        if (failure != null) onFailure = null;
         // The calls that were answered in the last turn have yet to hear of it.
-        if (!runCallbacks(self)) return;
+        while (hasCallbacks()) if (!runCallbacks(self)) return;
         self.deferTo = null;
         try {
             if (callbackQueue != null) callbackQueue.close();
-            shutDown();
+            if (!io.isTerminated()) shutDown();
         } finally {
+            if (failure != null) started.completeExceptionally(failure);
             if (failure == null) stopped.complete(null);
             else stopped.completeExceptionally(failure);
-            if (failure != null) started.completeExceptionally(failure);
         }
     }
 
@@ -499,18 +528,23 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
         private void takeOver() {
             CallbackQueue queue = Objects.requireNonNull(callbackQueue);
-            LoopThread blocked = thread;
+            Thread blocked = thread;
             // Before, since once the loop is ours, the callback may get what it waits for.
             Throwable where = new Throwable("this is where " + blocked.getName() + " was");
             where.setStackTrace(blocked.getStackTrace());
+            Runnable goOn = () -> {
+                // Aside, since what has blocked may be the logger.
+                queue.addAside(() -> LOG.warn(
+                        "A callback or a listener has held up the client's loop, so another thread goes on with it."
+                                + " Chain slow work to a future with an executor of your own, as thenApplyAsync does",
+                        where));
+                // Or one blocked callback after another would keep the turn from ending, and the lease from being
+                // renewed.
+                if (failure == null && !closing) endTurn();
+            };
             if (!queue.takeOver()) return;
-            thread = (LoopThread) Thread.currentThread();
-            // Aside, since what has blocked may be the logger.
-            queue.tryAside(() -> LOG.warn(
-                    "A callback or a listener has held up the client's loop, so another thread goes on with it."
-                            + " Chain slow work to a future with an executor of your own, as thenApplyAsync does",
-                    where));
-            run(() -> {});
+            thread = Thread.currentThread();
+            run(goOn);
         }
     }
 

@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
  *
  * <p>It counts its own looks and not the time, so a pause of the whole process condemns nobody. A thread that waits is given
  * 0.1 s. One that seems to run is given 0.4 s, since it may only lack a core; a read of a socket or a wait for a class to
- * be initialised looks the same. Many callbacks that each block for a moment add up, for as long as they are of one turn.
+ * be initialised looks the same. Callbacks that each block for a moment add up, across turns too, while they take
+ * most of the loop's time.
  */
 final class Watchdog {
     private static final long LOOK_EVERY_NS = 25_000_000;
@@ -36,7 +37,7 @@ final class Watchdog {
     Watchdog(String name, LongSupplier running, Watched loop) {
         this.running = running;
         this.loop = loop;
-        thread = new Thread(this::watch, name);
+        thread = new Thread(() -> LastSteps.insist(this::watch), name);
         thread.setDaemon(true);
     }
 
@@ -59,11 +60,12 @@ final class Watchdog {
             long before = running.getAsLong();
             pause();
             long now = running.getAsLong();
-            if (batch != latestBatch) {
-                strikes = 0;
-            } else if (now == CallbackQueue.NONE) {
-                strikes = 0;
-                idleAfter(batch);
+            if (now == CallbackQueue.NONE) {
+                long idleLooks = batch == latestBatch ? idleAfter(batch) : 0;
+                strikes = (int) Math.max(0, strikes - 1 - idleLooks);
+            } else if (batch != latestBatch) {
+                boolean isSlow = before != CallbackQueue.NONE && now - before < MIN_CALLBACKS_A_LOOK;
+                strikes = isSlow ? strikes + 1 : Math.max(0, strikes - 1);
             } else if (loop.thread().getState() != Thread.State.RUNNABLE) {
                 strikes += STRIKES_FOR_WAITING;
             } else if (now - before < MIN_CALLBACKS_A_LOOK) {
@@ -83,10 +85,13 @@ final class Watchdog {
         }
     }
 
-    private void idleAfter(long batch) {
+    /** Returns how many looks it has left out. */
+    private long idleAfter(long batch) {
+        long beganNs = System.nanoTime();
         isIdle = true;
         if (latestBatch == batch && !closed) LockSupport.park(this);
         isIdle = false;
+        return (System.nanoTime() - beganNs) / LOOK_EVERY_NS;
     }
 
     void close() {

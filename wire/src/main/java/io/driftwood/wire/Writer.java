@@ -44,6 +44,11 @@ public final class Writer {
         return truncate(0);
     }
 
+    /** Lets go of most of the room that it has not used, for one that is to be kept as it is. */
+    public void trim() {
+        if (array.length - length > 256 + length / 8) array = Arrays.copyOf(array, length + 64);
+    }
+
     /** Makes room for some bytes and returns where they begin. Call {@link #array} afterwards, not before. */
     public int reserve(int bytes) {
         int at = length;

@@ -202,6 +202,14 @@ public final class ProgramProtocol implements Actor {
         if (isRunning(caller)) lease.join(name, leaseMs, timeoutNs, caller);
     }
 
+    /** In place of a join: says the farewell of a program whose loops have stopped. See {@link Lease#standIn}. */
+    public void leaveFor(ProgramProtocol dead, long timeoutNs, Caller<Void> caller) {
+        JoinedMessage joined = Objects.requireNonNull(dead.identity);
+        identify(joined);
+        encoder.seen.saw(Refs.DIRECTORY, joined.milestone());
+        if (isRunning(caller)) lease.standIn(timeoutNs, caller);
+    }
+
     /** 0 until it has joined. */
     public int id() {
         return identity == null ? 0 : identity.program();
@@ -271,6 +279,11 @@ public final class ProgramProtocol implements Actor {
     /** See {@link ShardSessions#lingerNs}. */
     public long lingerNs(int loops) {
         return sessions.lingerNs(loops, router.packetPrice().turnSpacingNs());
+    }
+
+    /** How many bytes of requests may wait for all shards together. */
+    public void limitQueues(long bytes) {
+        sessions.limitQueues(bytes);
     }
 
     public void readClock() {

@@ -26,6 +26,8 @@ public record CallFailure(
         NO_TICKET,
         LEASE_ENDED,
         EXPIRED,
+        /** As EXPIRED, but the cluster has yet to hear of it, so a write may still be on its way. */
+        LOOP_FAILED,
         CLOSED,
         /** A node's reply made no sense. */
         BROKEN

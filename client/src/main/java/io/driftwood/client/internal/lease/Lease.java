@@ -60,6 +60,8 @@ public final class Lease {
         /** It has closed while its JOIN was on its way, and needs the answer to be able to leave. */
         ABANDONING,
         LEAVING,
+        /** It leaves in place of a program whose loop has failed. */
+        STANDING_IN,
         GONE
     }
 
@@ -90,6 +92,15 @@ public final class Lease {
         tick();
     }
 
+    /** The caller always fails: as EXPIRED once the directory has agreed, and otherwise as a join would. */
+    public void standIn(long timeoutNs, Caller<Void> caller) {
+        state = State.STANDING_IN;
+        farewell = new LeaveMessage(0, true); // Nothing is known of its contacts (Q4) or its messages (T2).
+        joining = caller;
+        giveUpNs = loop.now() + timeoutNs;
+        tick();
+    }
+
     private void tick() {
         if (state == State.GONE) return;
         redirects = 0;
@@ -113,7 +124,7 @@ public final class Lease {
         if (maps.isEmpty() && maps.hasMetAnother()) return "only another cluster than its own answered at " + maps;
         if (maps.isEmpty())
             return "no cluster answered at " + maps + maps.seeds().whyNone() + "; is it running, and has it formed?";
-        return state == State.JOINING ? obstacle : "the cluster has no open shard yet";
+        return state != State.JOINED ? obstacle : "the cluster has no open shard yet";
     }
 
     /** Says what the state calls for. */
@@ -132,7 +143,7 @@ public final class Lease {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
                 send(node, new RenewMessage(handles.getAsLong()));
             }
-            case LEAVING -> send(node, farewell);
+            case LEAVING, STANDING_IN -> send(node, farewell);
             case OUTSIDE, GONE -> {}
         }
     }
@@ -142,7 +153,7 @@ public final class Lease {
     }
 
     public void mapChanged() {
-        if (state == State.JOINING && coordinator.unanswered() == 0) speak();
+        if ((state == State.JOINING || state == State.STANDING_IN) && coordinator.unanswered() == 0) speak();
         if (state != State.JOINED || joining == null || !maps.hasOpenRootShard()) return;
 
         Caller<Void> caller = joining;

@@ -114,6 +114,7 @@ public final class Dispatcher implements OutcomeHandler {
             request.onFailure(ended);
             return false;
         }
+        request.ops.trim(); // The queues count only its length.
         request.startNs = loop.now();
         request.deadlineNs = deadlineNs;
         Invariants.check(request.hold == null, "R5: a request is submitted once");

@@ -39,7 +39,10 @@ final class SessionQueues {
     @Nullable
     CallFailure refusal(Request request, int parked) {
         if (size() + parked >= MAX_QUEUED) return reached(Limit.QUEUED_REQUESTS);
-        if (reads.queuedBytes() + writes.queuedBytes() > MAX_QUEUED_BYTES) return reached(Limit.QUEUED_REQUEST_BYTES);
+        if (bytes() > MAX_QUEUED_BYTES) return reached(Limit.QUEUED_REQUEST_BYTES);
+        if (sessions.isOverItsShare(bytes()))
+            return CallFailure.refused(
+                    "shard " + shard + ": the requests that wait for it have used up their share of the Java heap");
         Lane lane = request.writes ? writes : reads;
         if (request.isNewWork) sessions.offeredThisTurn++;
         return request.isNewWork && sessions.shedder.refuses(request, lane, loop.now()) ? overloaded(lane) : null;
@@ -86,6 +89,10 @@ final class SessionQueues {
         reads.moveTo(taken, which);
         writes.moveTo(taken, which);
         return taken;
+    }
+
+    long bytes() {
+        return reads.queuedBytes() + writes.queuedBytes();
     }
 
     int size() {

@@ -24,6 +24,7 @@ public final class ShardSessions {
     private static final long MIN_SLOW_NS = 250 * MS;
 
     private static final long TICK_NS = 10 * MS;
+    private static final int MIN_SHARE_BYTES = 256 << 10;
     private static final long LONG_TURN_NS = 30 * MS;
 
     /**
@@ -57,6 +58,7 @@ public final class ShardSessions {
     private final List<Function<ShardSession, SessionListener>> listenerFactories = new ArrayList<>();
     private final List<ShardSession> ready = new ArrayList<>();
     private final List<ShardSession> watched = new ArrayList<>();
+    private long maxQueuedBytes = Long.MAX_VALUE;
     private final BitSet destinations = new BitSet();
     private final Set<Link> broken = new LinkedHashSet<>();
     private final Set<Link> rerouted = new LinkedHashSet<>();
@@ -223,6 +225,20 @@ public final class ShardSessions {
         }
         broken.clear();
         rerouted.clear();
+    }
+
+    /** For the queues of all shards together. */
+    public void limitQueues(long bytes) {
+        maxQueuedBytes = bytes;
+    }
+
+    /** A queue may hold as much as is still free (Choudhury and Hahne), so shards that are away always leave room for the others. */
+    boolean isOverItsShare(long queuedBytes) {
+        if (queuedBytes < MIN_SHARE_BYTES) return false;
+        long freeBytes = maxQueuedBytes;
+        for (int i = 0; i < watched.size(); i++)
+            freeBytes -= watched.get(i).queues.bytes();
+        return queuedBytes > freeBytes;
     }
 
     void watch(ShardSession session) {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A thread in a blocking call, and a node in a tree of {@link Waiters}. It is given to the call's future as a handler. */
 public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
     private static final long FOR_EVER = Long.MAX_VALUE;
+    /** It does not count on being woken, since whoever was to do that may have run out of memory. */
+    private static final long LOOK_EVERY_NS = 500_000_000;
 
     private final Thread thread = Thread.currentThread();
 
@@ -18,6 +20,8 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     final boolean isVirtual = thread.getClass().getName().equals("java.lang.VirtualThread");
 
     private final Consumer<Waiter<?>> answered;
+    private final CompletableFuture<T> future;
+    Consumer<CompletableFuture<?>> lookAfter = call -> {};
     private Runnable onInterrupt = () -> {};
     private long patienceNs = FOR_EVER;
     private @Nullable Throwable failure;
@@ -28,13 +32,14 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     /** Publishes the rest. */
     private volatile boolean woken;
 
-    Waiter(Consumer<Waiter<?>> answered) {
+    Waiter(CompletableFuture<T> future, Consumer<Waiter<?>> answered) {
+        this.future = future;
         this.answered = answered;
     }
 
     /** Blocks until the future is done, outside any tree: the wait may be long. An interrupt runs the task, and is kept for later. */
     public static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
-        Waiter<T> waiter = new Waiter<>(Waiter::wake);
+        Waiter<T> waiter = new Waiter<>(future, Waiter::wake);
         waiter.onInterrupt = onInterrupt;
         var unused = future.handle(waiter);
         waiter.await();
@@ -42,7 +47,7 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     /** The same for so long at most, and false if that was not enough. The JDK's timer is shared with the application, which may block it. */
     public static <T> boolean awaitAlone(CompletableFuture<T> future, long patienceNs) {
-        Waiter<T> waiter = new Waiter<>(Waiter::wake);
+        Waiter<T> waiter = new Waiter<>(future, Waiter::wake);
         waiter.patienceNs = patienceNs;
         var unused = future.handle(waiter);
         waiter.await();
@@ -92,16 +97,21 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     @Override
     public boolean block() {
         boolean interrupted = false;
-        long endNs = patienceNs == FOR_EVER ? 0 : System.nanoTime() + patienceNs;
+        long beganNs = System.nanoTime();
         while (!woken) {
-            if (patienceNs == FOR_EVER) LockSupport.park(this);
-            else if (endNs - System.nanoTime() > 0) LockSupport.parkNanos(this, endNs - System.nanoTime());
-            else break;
+            long waitedNs = System.nanoTime() - beganNs;
+            if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) break;
+            LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS, patienceNs - waitedNs));
             if (!Thread.interrupted() || interrupted) continue;
             interrupted = true;
             onInterrupt.run();
         }
         if (interrupted) thread.interrupt();
         return true;
+    }
+
+    private boolean findsItDone() {
+        lookAfter.accept(future);
+        return future.isDone();
     }
 }

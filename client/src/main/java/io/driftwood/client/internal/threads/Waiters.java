@@ -57,9 +57,10 @@ public final class Waiters {
         wokeNs = loop.nanoTime() - LATELY_NS;
     }
 
-    /** Blocks until the future is done. Returns what it failed with, or null. */
-    public <T> @Nullable Throwable await(CompletableFuture<T> future) {
-        Waiter<T> waiter = new Waiter<>(answered);
+    /** Blocks until the future is done. Returns what it failed with, or null. A long wait runs the task now and then. */
+    public <T> @Nullable Throwable await(CompletableFuture<T> future, Consumer<CompletableFuture<?>> lookAfter) {
+        Waiter<T> waiter = new Waiter<>(future, answered);
+        waiter.lookAfter = lookAfter;
         var unused = future.handle(waiter);
         if (waiter.isReleasable()) return waiter.await();
         boolean isAlone = blocked.getAndIncrement() == 0;

@@ -81,11 +81,11 @@ class WaitersTest implements Loop {
         CompletableFuture<Void> call = new CompletableFuture<>();
         FutureTask<Boolean> wasKept = new FutureTask<>(() -> {
             Thread.currentThread().interrupt();
-            return waiters.await(call) == null && call.isDone() && Thread.interrupted();
+            return waiters.await(call, same -> {}) == null && call.isDone() && Thread.interrupted();
         });
         Thread thread = new Thread(wasKept);
         thread.start();
-        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) Thread.sleep(1);
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) Thread.sleep(1);
         call.complete(null);
         waiters.wake();
         assertTrue(wasKept.get());
@@ -96,7 +96,7 @@ class WaitersTest implements Loop {
         ForkJoinPool pool = new ForkJoinPool(1);
         CompletableFuture<Void> call = new CompletableFuture<>();
         isInTurn = false;
-        Future<@Nullable Throwable> outcome = pool.submit(() -> waiters.await(call));
+        Future<@Nullable Throwable> outcome = pool.submit(() -> waiters.await(call, same -> {}));
         while (call.getNumberOfDependents() == 0) Thread.sleep(1);
         pool.execute(() -> call.complete(null));
         while (!outcome.isDone()) Thread.sleep(1);
@@ -105,7 +105,14 @@ class WaitersTest implements Loop {
 
     /** Returns once a new thread waits for the call. */
     private Future<@Nullable Throwable> block(CompletableFuture<Void> call) throws InterruptedException {
-        FutureTask<@Nullable Throwable> outcome = new FutureTask<>(() -> waiters.await(call));
+        // It never looks done, so the thread returns only if it is woken.
+        CompletableFuture<Void> opaque = new CompletableFuture<>() {
+            @Override
+            public <U> CompletableFuture<U> handle(BiFunction<? super Void, Throwable, ? extends U> handler) {
+                return call.handle(handler);
+            }
+        };
+        FutureTask<@Nullable Throwable> outcome = new FutureTask<>(() -> waiters.await(opaque, same -> {}));
         new Thread(outcome).start();
         while (call.getNumberOfDependents() == 0) Thread.sleep(1);
         return outcome;

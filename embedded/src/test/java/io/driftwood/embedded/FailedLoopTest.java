@@ -1,0 +1,89 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ExpiredException;
+import io.driftwood.client.HeldLoop;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** To the application, a loop that throws is an expiry. */
+@WithDriftwood
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FailedLoopTest {
+    @Test
+    void theClientJoinsAgainWhicheverLoopFails(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().loops(2, 2))) {
+            for (int broken = 0; broken < 2; broken++) {
+                Scope old = heap.scope();
+                int id = heap.programId();
+                Ref channel = old.openChannel(Place.anywhere(), 1);
+                var waiting = old.async().receive(channel, Duration.ofHours(1));
+                HeldLoop.fail(heap, broken);
+                assertThrows(CompletionException.class, waiting::join);
+                try (Scope scope = heap.scope(Duration.ofSeconds(30))) {
+                    assertNull(scope.getRoot("none"));
+                }
+                assertEquals(broken + 1, heap.rejoins());
+                assertThrows(ExpiredException.class, () -> old.getRoot("none"));
+                assertTrue(cluster.status().programs().stream().noneMatch(program -> program.id() == id));
+            }
+        }
+    }
+
+    @Test
+    void theCallThatItHadInItsHandsEnds(Driftwood heap) {
+        var call = HeldLoop.callThatThrows(heap, new OutOfMemoryError("Java heap space"));
+        var failure = assertThrows(ExecutionException.class, () -> call.get(20, TimeUnit.SECONDS));
+        assertTrue(
+                assertInstanceOf(DriftwoodException.class, failure.getCause()).mayHaveTakenEffect());
+        assertFalse(failure.getCause() instanceof ExpiredException, "that would say that it can no longer take effect");
+    }
+
+    @Test
+    void aCallWhoseCompletionThrowsEnds(Driftwood heap) {
+        var call = HeldLoop.callWhoseCompletionThrows(heap, new OutOfMemoryError("Java heap space"));
+        assertThrows(ExecutionException.class, () -> call.get(20, TimeUnit.SECONDS));
+    }
+
+    @Test
+    void theClientJoinsAgainAfterAShortageOfThreads(EmbeddedCluster cluster) throws Exception {
+        var shortage = new CountDownLatch(2);
+        var hasBegun = new AtomicBoolean();
+        // The client's threads inherit this, and so it is asked whenever one of them makes another.
+        var inherited = new InheritableThreadLocal<Boolean>() {
+            @Override
+            protected Boolean childValue(Boolean parents) {
+                if (!hasBegun.get() || shortage.getCount() == 0) return parents;
+                shortage.countDown();
+                throw new OutOfMemoryError("unable to create native thread");
+            }
+        };
+        inherited.set(true);
+        try (Driftwood heap = cluster.connect()) {
+            inherited.remove();
+            var rejoined = new CountDownLatch(1);
+            heap.afterEachRejoin(rejoined::countDown);
+            hasBegun.set(true);
+            cluster.expire(heap);
+            assertTrue(rejoined.await(20, TimeUnit.SECONDS));
+            assertEquals(0, shortage.getCount());
+        }
+    }
+}
