@@ -15,6 +15,7 @@ idea, but a stop often leaves a last entry that changes nothing on one member al
 on with a plan that no longer holds, and name `convert undo`. So do `recover` and `salvage` while a cluster is being founded.
 
 After a kill under load, the latest state may still be on one node alone. If that disk is lost, the way on is `undo` and a conversion with `--without`, which loses nothing.
+So it is if the lost disk is that of the node which begins the new directory. On real processes, one run that lost that disk had every field after `undo` and a new conversion, and one that lost another had them after `recover`.
 
 **Tests.** In `ConversionStepsTest`: `afterAnyChangeALostDiskIsLeftOutOrTheOperatorIsSentBack`, `eachShardIsConvertedOnSeveralDisks` and `aNodeThatIsLeftOutIsGivenNoShardThoughItWasSurveyed`.
 
