@@ -50,13 +50,17 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 - **At `88129370` the `embedded` part never ended, once.** Its log was not kept, so the test is not known. It did not hang in 33 further runs on crowded cores, nor when the tests that race threads were repeated by themselves:
   a loop that fails (608 times), overtaken writes (666), shared transactions (163) and blocked callbacks (110). It may be a call that never ends, which would be a bug of the client's, or `UnlinkingWhenFullTest`, which
-  tries for ever to be told that a shard is full. Those tests' timeouts did nothing, since they interrupt, and a blocking call heeds no interrupt. They now end the test and print every thread's stack.
+  tried for ever to be told that a shard is full, and now fails after 200 missed deadlines. Those tests' timeouts did nothing, since they interrupt, and a blocking call heeds no interrupt. They now end the test and print every thread's stack.
 - **At `ff8772ee` a paused node of `DurabilityTest` stopped cleanly as it woke,** as it would on a signal, while a second suite on the machine was ending. No code of the test's asks for that, and a local cluster checks a process's
   time of birth before it signals. The sender was not found.
+  A second reading found none either. Only the JVM's shutdown hook stops a node cleanly, and the tests send SIGTERM only through Java's handles, which check a process's time of birth.
+  A signal from outside would wait until the node woke, as this one did. Linux also sends SIGHUP to a process group that is orphaned while a member is stopped, but that should have ended the other nodes too.
 
 ## The last check's seeds
 
 [Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and none has been traced. **Take 7013555 and 7013790 first, since they may be wrong answers.**
 Two more failed in the next thousand, which was not finished: 7015456 (damage under a running node is not mended) and 7015626 (a copy is deleted before it is replaced).
 
-**`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. It is neither traced nor mended.
+**`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. The test was probably at fault, and is mended.
+The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.
+An independent check saw both steps on real nodes, though never the failure itself. The test now waits for "can't write", and still needs the node to hang as it stops.

@@ -40,7 +40,7 @@ final class Appends {
     /** It also writes a stamp, which is often on another shard, and whose versions show whether it committed. */
     private static void transact(World world, TypedScope scope, HeapList<Maps.Cell> list, Call c) {
         int stamp = Program.dice(STAMPS), count = 1 + Program.dice(3);
-        c.with("appends", count).run(() -> scope.transact(tx -> {
+        c.with("appends", count).writing().run(() -> scope.transact(tx -> {
             c.attempt();
             c.reads("stamp" + stamp, tx.raw().getLong(world.stamps.get(stamp), 0)).writes("stamp" + stamp);
             tx.raw().setLong(world.stamps.get(stamp), 0, c.id);

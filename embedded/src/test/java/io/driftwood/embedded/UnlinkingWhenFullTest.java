@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class UnlinkingWhenFullTest {
     private static final int KEYS = 400;
+    private static final int MAX_MISSED_DEADLINES = 200;
 
     @Immutable
     record Crate(long number) {
@@ -127,14 +128,15 @@ class UnlinkingWhenFullTest {
 
     /** A refusal waits for room until near its deadline, so that is short, and a slow machine may miss it. */
     private static void fill(Scope hoard, int shard, int bytes) {
-        while (true) {
+        for (int missed = 0; missed < MAX_MISSED_DEADLINES; ) {
             try {
                 hoard.allocate(Place.onShard(shard), Draft.of().bytes(new byte[bytes]));
             } catch (HeapFullException full) {
                 return;
             } catch (RefusedException | OutcomeUnknownException slow) {
-                // There may be room still.
+                missed++; // There may be room still.
             }
         }
+        throw new AssertionError("shard " + shard + " never said that it was full");
     }
 }

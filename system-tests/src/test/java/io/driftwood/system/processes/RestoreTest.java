@@ -203,7 +203,10 @@ class RestoreTest extends ClusterCase {
         driftwood().fails("restore --from monday", "incomplete");
     }
 
-    /** To open a named pipe blocks, as a disk that hangs does. */
+    /**
+     * To open a named pipe blocks, as a disk that hangs does. If the scrubber opens it too, the write fails and its retry hangs.
+     * The status then names the failure in place of the stall.
+     */
     @Test
     void aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal() throws Exception {
         Deployment nodes = deploy(1, 2, 3);
@@ -213,7 +216,7 @@ class RestoreTest extends ClusterCase {
         try (Driftwood heap = nodes.connect()) {
             await("the disk to hang", () -> {
                 heap.operator().collect();
-                return heap.operator().status().problems().toString().contains("a write of its log");
+                return heap.operator().status().problems().toString().contains("because it can't write");
             });
         }
         nodes.stop(1);
