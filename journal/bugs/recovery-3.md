@@ -1,8 +1,8 @@
 # recovery-3: a shard that is forced on without members that are only cut off has two pasts, of which one is served
 
-**Status.** Contained. No command forces a shard on any more. To accept a loss [makes a new cluster](../salvage.md), so the two pasts never meet, and the
-other side stops and keeps its data once it hears of that (`SalvageTest.theOtherPastServesOnlyUntilItHearsOfTheSalvageAndIsThenSetAsideAndRefilled`). That the other side
-serves while the cut lasts is one of [the assumptions](../../docs/guarantees.md#the-fault-model). What follows describes the design before that.
+**Status.** Open. No command forces a shard on any more. To accept a loss [makes a new cluster](../salvage.md), so the two pasts never meet, and the
+other side stops and keeps its data once it hears of that (`SalvageTest.theOtherPastServesOnlyUntilItHearsOfTheSalvageAndIsThenSetAsideAndRefilled`). But the other side
+still serves while the cut lasts, and the new cluster never has the writes that it confirms. The cause and the fix below were written before the salvage, and their argument holds for it too.
 
 **Found by** review.
 
@@ -20,6 +20,6 @@ runs, and `status` says so ([recovery-2](recovery-2.md)).
 While the cut lasts, each side's cycles may free what only the other side's past leads to. The same two histories show why. If A and B have
 burnt down, an object that only their lost writes led to is garbage, and C's side must free it (promise 4). It sees the same if they are cut off.
 
-**Tests.** `ForcedApartTest.whatTheOtherSideConfirmedIsServed` and `whatOnlyTheOtherSideLeadsToOutlastsTheCut` are the known bugs.
+**Tests.** `SalvageTest.whatTheOtherSideConfirmsAfterTheSalvageIsKept`, which is expected to fail. It takes the place of two in `ForcedApartTest`, which went with the command that they used.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** No cluster can tell, so it is now one of [the assumptions](../../docs/guarantees.md#the-fault-model). The detection below stays, with its tests.
-The tests of gaps 1 to 5, which were expected to fail, have been deleted. Gap 6 closed when forced recoveries went ([salvage](../salvage.md)), and its test passes.
+**Status.** Open. No cluster can tell in every case, as the arguments below show. Gaps 1 to 5 remain, and gap 6 closed when forced recoveries went ([salvage](../salvage.md)).
+For a time this was called an assumption, and its tests were deleted. They are back, since confirmed writes are lost.
 
 **Found by** review.
 
@@ -11,9 +11,9 @@ The tests of gaps 1 to 5, which were expected to fail, have been deleted. Gap 6 
 
 **Fix.** Whatever is left of the undone time is used. A later node or disk [stops the group](snapshots-of-a-group.md), and a program that was left running
 [is expired](running-program-snapshot.md). Four gaps in that have been closed: [forgotten-recoveries](forgotten-recoveries.md), [founded-twice](founded-twice.md),
-[excused-past](excused-past.md) and [undone-map](undone-map.md). Six remain, which are below.
+[excused-past](excused-past.md) and [undone-map](undone-map.md). Six more are below.
 
-**Tests.** Each of the six has a known bug, named with it.
+**Tests.** Each of gaps 1 to 5 names a test that is expected to fail. That of gap 6 passes.
 
 **Cost.** None.
 
@@ -92,4 +92,4 @@ It is refused until it is restarted. It gets no wrong answer.
 It hears the same for as long as the cut lasts. In the first it must not expire, since its lease is exact, and it goes on when the cut heals. If it gave up there, the true side
 would also wait for it for ever, and no full cycle would end. With any other lease it [expires when that is over](tester-witness-2.md).
 
-`ProgramAsWitnessTest.oneThatSawAForcedRecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever`.
+`ProgramAsWitnessTest.oneThatSawARecoveryWhichWasUndoneExpiresThoughItsLeaseIsNever`.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
@@ -225,5 +226,53 @@ class SnapshotsTest {
         }
         cluster.run(5000 * MS);
         cluster.awaitSettled(9);
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aClusterWhoseDisksHaveAllGoneBackSaysSo() {
+        write();
+        NODES.forEach(cluster::kill);
+        putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        cluster.run(10_000 * MS);
+        assertStopped(Refs.DIRECTORY, directory);
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aShardThatHasGoneBackDoesNotServeWhileTheDirectoryIsDown() {
+        write();
+        directory.forEach(cluster::kill);
+        members.forEach(cluster::kill);
+        putBack(members, snapshots);
+        members.forEach(cluster::start);
+        cluster.run(3000 * MS);
+        assertStopped(shard.id(), members);
+    }
+
+    /** The power fails before the directory's members have saved what they heard. */
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aShardThatHasGoneBackByAMomentStops() {
+        write();
+        cluster.run(3000 * MS);
+        var earlier = snapshots();
+        long before = committedIndex();
+        cluster.command(AdminCommand.COLLECT, "");
+        cluster.await("a commit", () -> committedIndex() > before);
+        NODES.forEach(cluster::kill);
+        putBack(members, earlier);
+        NODES.forEach(cluster::start);
+        cluster.run(5000 * MS);
+        assertStopped(shard.id(), members);
+    }
+
+    private long committedIndex() {
+        return members.stream()
+                .mapToLong(node ->
+                        requireNonNull(cluster.node(node).member(shard.id())).appliedIndex())
+                .max()
+                .orElseThrow();
     }
 }

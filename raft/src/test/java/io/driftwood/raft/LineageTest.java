@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.config.Lineage;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,12 @@ class LineageTest {
         cluster.run(3000);
         cutThePower(laterCuts);
         assertKeptOnItsReturn(latest);
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void howeverManyPowerCutsFollow() {
+        aDiskWithUndoneWritesIsKept(Lineage.MAX_RECOVERIES);
     }
 
     /** The group's log has had no recovery as early as that disk's, and must know that it has forgotten none. */

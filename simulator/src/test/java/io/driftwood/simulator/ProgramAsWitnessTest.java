@@ -180,6 +180,16 @@ class ProgramAsWitnessTest {
     }
 
     @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aShardDoesNotServeItWhileTheOnlyGroupThatCouldTellIsOutOfReach() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+        keepFromTheDirectory();
+        restartOn(snapshots);
+        assertInstanceOf(Throwable.class, failureOf(old.allocate(SHARD, Draft.of())));
+    }
+
+    @Test
     void aGroupThatIsOutOfReachHoldsUpARestartedShardOnlyOnceAndBriefly() {
         AsyncScope old = connect(host);
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(3)));

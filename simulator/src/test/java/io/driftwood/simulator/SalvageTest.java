@@ -16,6 +16,7 @@ import io.driftwood.salvage.SalvageException;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
 import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -145,6 +146,20 @@ class SalvageTest {
             assertTrue(scene.await(
                     scene.writeOnTheFarSide(78).thenApply(_ -> false).exceptionally(_ -> true)));
             scene.assertLostOnly(accepted, scene.absent);
+        }
+    }
+
+    @Test
+    @KnownBug("recovery-3")
+    void whatTheOtherSideConfirmsAfterTheSalvageIsKept() {
+        try (var scene = new SalvageScene()) {
+            scene.command().run(NAME, scene.losses());
+            scene.await(() -> scene.cluster.map().cluster() != scene.formerId
+                    && !scene.cluster.map().ancestry().isFounding());
+            boolean isConfirmed = scene.await(scene.writeOnTheFarSide(77).handle((_, failure) -> failure == null));
+            scene.heal();
+            scene.await(() -> scene.cluster.listsEveryMachine() && scene.cluster.isAtRest());
+            assertEquals(isConfirmed ? 77 : 1, scene.counters(scene.left).get(scene.shard));
         }
     }
 
