@@ -263,7 +263,7 @@ public final class Committer {
             order.accept(write);
             submit(write);
             // X9. The withdrawal follows the decision into the home's log, and elsewhere locks have taken over.
-            if (contender != null && !abandoned) contender.withdraw();
+            if (contender != null && !abandoned) contender.decisionSent();
         }
 
         private boolean hasTurn() {

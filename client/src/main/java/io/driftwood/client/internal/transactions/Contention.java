@@ -159,6 +159,8 @@ public final class Contention {
         /** It is kept through all attempts, so one that loses in its turn does not go to the back. */
         private long timestamp;
 
+        private boolean hasHandedOn;
+
         private int conflicts;
 
         /** On waits and attempts since its first conflict. A wait for a message does not count. */
@@ -326,6 +328,16 @@ public final class Contention {
         /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
         boolean hasTurn() {
             return !claimedAt.isEmpty();
+        }
+
+        /**
+         * Hands its turn on before the outcome is known, but only once. If it loses, it is first again, beside the one that it has woken.
+         * That one began earlier and wins, and so would each that it woke later.
+         */
+        void decisionSent() {
+            if (!hasTurn() || hasHandedOn) return;
+            hasHandedOn = true;
+            withdraw();
         }
 
         /** Lets the next in each queue go on. If this is lost, the claim lapses. */
