@@ -12,13 +12,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,14 +82,7 @@ class RootReportTest {
     void aMillionHandlesGoInSlicesAndNoneSlipsBetweenScopes() {
         Scope oldest = stage.heap.scope();
         Ref slippery = stage.lend(oldest, id(3, 1));
-        for (int page = 0; page < 5; page++) {
-            long[] refs = LongStream.range(200_000L * page, 200_000L * (page + 1))
-                    .map(i -> id(2, (int) i))
-                    .toArray();
-            var read = stage.heap.scope().async().read(a);
-            stage.reply(stage.one(MessageType.READ), ok(image(refs)));
-            assertTrue(read.isDone());
-        }
+        holdAMillion();
         stage.receive(1, roots(1, OutageBoundary.NONE, 1, 2, 3));
         assertTrue(stage.oneTurn());
         stage.heap.scope().keep(slippery);
@@ -98,6 +94,30 @@ class RootReportTest {
         assertEquals(1_000_002, marked.size());
         assertTrue(marked.contains(slippery.id()));
         stage.one(MessageType.REPORTED);
+    }
+
+    /** Promise 5. Whatever it makes before an acknowledgement comes stays alive, and the JVM must copy that in its pauses. */
+    @Test
+    @KnownBug("report-pauses-program")
+    void theirMarksDoNotPileUpAheadOfTheShard() {
+        holdAMillion();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        assertEquals(1_000_001, acknowledgeMarks().size());
+        assertTrue(bytes < 4_000_000, "a report of 8 MB of references took " + bytes + " bytes before any answer");
+    }
+
+    private void holdAMillion() {
+        for (int page = 0; page < 5; page++) {
+            long[] refs = LongStream.range(200_000L * page, 200_000L * (page + 1))
+                    .map(i -> id(2, (int) i))
+                    .toArray();
+            var read = stage.heap.scope().async().read(a);
+            stage.reply(stage.one(MessageType.READ), ok(image(refs)));
+            assertTrue(read.isDone());
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -153,5 +154,46 @@ class FloodedSatbQueueTest {
         assertTrue(
                 writers.stream().mapToLong(writer -> writer.written).sum() >= 18,
                 "they go at about the pace of the marks");
+    }
+
+    @Test
+    void aProgramThatHasEmptiedItsArraysBetweenCyclesGoesOnWriting() {
+        assertTrue(emptyArrays(false).send(Rig.allocation(new Writer())));
+    }
+
+    @Test
+    @KnownBug("write-held-after-clear")
+    void soItDoesDuringAMark() {
+        assertTrue(emptyArrays(true).send(Rig.allocation(new Writer())), "a write of one long is held back");
+    }
+
+    @Test
+    void aBystanderWritesAFewLongsAfterThat() {
+        assertTrue(bystanderWrites(100));
+    }
+
+    @Test
+    @KnownBug("bystander-write-held")
+    void orMany() {
+        assertTrue(bystanderWrites(17_500), "a write of 140 KB with no reference is held back");
+    }
+
+    private boolean bystanderWrites(int longs) {
+        Client bystander = new Client();
+        emptyArrays(true);
+        Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, longs, 0));
+        for (int field = 0; field < longs; field++) request.i64(field);
+        return bystander.send(request);
+    }
+
+    /** One burst, which is all answered. Returns the program that made it. */
+    private Client emptyArrays(boolean duringMark) {
+        List<Client> owners = List.of(new Client(), new Client(), new Client());
+        if (duringMark) rig.barrierOn(1);
+        Client writer = owners.getFirst();
+        for (Client owner : owners)
+            assertTrue(writer.send(
+                    new Writer().code(Op.SET_IMAGE).i64(owner.object).i64(ObjectLayout.header(0, 0, 0, 0))));
+        return writer;
     }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
@@ -18,6 +19,7 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -263,5 +265,39 @@ class LeasesTest {
         assertEquals(Outcome.BUSY, Outcome.read(refusal));
         assertTrue(Reader.of(refusal.bytes()).string().contains("messages leased to a program"));
         assertEquals(List.of("0/1"), leaseAll(RIVAL));
+    }
+
+    @Test
+    void leasesThatRunOutEndInSlices() {
+        assertEndInSlices(100, () -> {});
+    }
+
+    @Test
+    @KnownBug("fence-stalls-shard")
+    void soDoThoseOfAProgramThatExpires() {
+        assertEndInSlices(0, this::fenceHolder);
+    }
+
+    /** Promise 5. To end 2,500 takes about a millisecond. */
+    private void assertEndInSlices(long leaseMs, Runnable ending) {
+        int count = 16_000;
+        send(new long[count]);
+        while (rig.leader.leasedMessages() < count)
+            assertFalse(lease(HOLDER, Limit.LEASE_BATCH.max(), leaseMs).isEmpty());
+        List<Integer> leasedBeforeEntries = new ArrayList<>();
+        rig.leaderObserver = new ShardObserver() {
+            @Override
+            public void applying(int shard, long entries, byte[] entry, int offset, int length) {
+                leasedBeforeEntries.add(rig.leader.leasedMessages());
+            }
+        };
+        ending.run();
+        for (int step = 0; step < 200; step++) pass(100);
+        assertEquals(0, rig.leader.leasedMessages());
+        leasedBeforeEntries.add(0);
+        for (int i = 1; i < leasedBeforeEntries.size(); i++) {
+            int ended = leasedBeforeEntries.get(i - 1) - leasedBeforeEntries.get(i);
+            assertTrue(ended <= 2500, "one entry ended " + ended + " leases");
+        }
     }
 }

@@ -27,8 +27,11 @@ import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,36 @@ class StrandedObjectsTest {
 
         var _ = net.drop(frame -> frame.group() == 2);
         assertNull(failure(other.getLong(same, 0)));
+    }
+
+    @Test
+    void aFewOfItsMigrantsThatMoveOnHoldUpNoOtherMove() {
+        assertNull(failureOfAMoveAfter(10));
+    }
+
+    @Test
+    @KnownBug("stuck-moves-block-others")
+    void norDoMany() {
+        assertNull(failureOfAMoveAfter(Limit.MIGRATIONS_TO_ONE_SHARD.max()));
+    }
+
+    private @Nullable Throwable failureOfAMoveAfter(int secondMoves) {
+        List<Ref> migrants = Stream.generate(
+                        () -> await(scope.allocate(Place.onShard(2), Draft.of().longs(0))))
+                .limit(secondMoves)
+                .toList();
+        for (Ref migrant : migrants) {
+            await(scope.migrate(migrant, Place.onShard(1)));
+            await(scope.getLong(migrant, 0));
+        }
+        AsyncScope other = connect("other");
+        world.runFor(SECOND);
+        var _ = net.drop(frame -> frame.group() == 2);
+        // These may be refused.
+        var _ = failure(CompletableFuture.allOf(migrants.stream()
+                .map(migrant -> scope.migrate(migrant, Place.onShard(3)))
+                .toArray(CompletableFuture[]::new)));
+        return failure(other.migrate(await(other.allocate(Place.onShard(1), Draft.of())), Place.onShard(3)));
     }
 
     private @Nullable Throwable failure(CompletableFuture<?> call) {

@@ -10,6 +10,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
@@ -72,6 +73,41 @@ class CrowdedRelayTest implements Loop {
         ask(PROGRAM, 1);
         full.clear();
         assertEquals(1, ask(PROGRAM, 1));
+    }
+
+    @Test
+    @KnownBug("detour-fails-bulk")
+    void soItIsThoughARequestFindsNone() {
+        cut.add(List.of(PROGRAM, DESTINATION));
+        goThroughRelay(PROGRAM);
+        full.add(List.of(RELAY, DESTINATION));
+        ask(PROGRAM, 1);
+        full.clear();
+        assertEquals(1, ask(PROGRAM, 1), "answers once the relay has room again");
+    }
+
+    @Test
+    void renewalsTakeADetour() {
+        assertEquals(5, renewOnADetour(false));
+    }
+
+    @Test
+    @KnownBug("detour-starves-lease")
+    void evenOneThatWritesKeepFull() {
+        assertEquals(5, renewOnADetour(true), "renewals that arrive in 5 s");
+    }
+
+    /** Renews once a second, beside other requests, and returns how many renewals arrive. */
+    private int renewOnADetour(boolean isFull) {
+        cut.add(List.of(PROGRAM, DESTINATION));
+        goThroughRelay(PROGRAM);
+        // The writes would fill whichever relay the program turned to.
+        for (int relay = 1; isFull && relay < DESTINATION; relay++) full.add(List.of(relay, DESTINATION));
+        for (int second = 0; second < 5; second++) {
+            route(PROGRAM).send(new Writer().begin(MessageType.RENEW, 0));
+            ask(PROGRAM, 100);
+        }
+        return party(DESTINATION).renewals;
     }
 
     @Test
@@ -168,6 +204,7 @@ class CrowdedRelayTest implements Loop {
         final Router router;
         final Map<Integer, Link> links = new HashMap<>();
         int answers;
+        int renewals;
 
         Party(int id) {
             this.id = id;
@@ -196,6 +233,7 @@ class CrowdedRelayTest implements Loop {
 
         void handle(MessageType type, int group, Link from, Reader body) {
             if (type == MessageType.GET_MAP) from.send(new Writer().begin(MessageType.MAP, group));
+            else if (type == MessageType.RENEW) renewals++;
             else answers++;
         }
 

@@ -28,6 +28,7 @@ public final class Machine {
     private final Cluster cluster;
     private final SimulatedHost host;
     private final SeededRandom random;
+    private Tuning tuning;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private @Nullable ServerNode node;
@@ -40,6 +41,7 @@ public final class Machine {
         this.cluster = cluster;
         this.host = host;
         this.random = random;
+        this.tuning = cluster.tuning;
         this.disk = new SimulatedDisk(random.split());
     }
 
@@ -48,8 +50,7 @@ public final class Machine {
         if (node != null || gone) return;
         cluster.world.log(this + " starts");
         cluster.beforeStart.accept(this);
-        Tuning tuning = cluster.tuning;
-        NodeSettings settings = settings(tuning);
+        NodeSettings settings = settings();
         SimulatedProcess loop = host.start(random);
         process = loop;
         slowDown(1, 1);
@@ -85,7 +86,7 @@ public final class Machine {
                 toString(),
                 started.logs(),
                 disk,
-                tuning.storage().diskBytes());
+                cluster.tuning.storage().diskBytes());
         afterTurn = () -> {
             if (!isChecked) {
                 cluster.observe(started);
@@ -106,7 +107,7 @@ public final class Machine {
         if (cluster.isBeingFounded()) started.found();
     }
 
-    private NodeSettings settings(Tuning tuning) {
+    private NodeSettings settings() {
         return new NodeSettings(
                 Cluster.NAME,
                 host.address(),
@@ -173,8 +174,8 @@ public final class Machine {
 
     /** Multiplies the usual times of turns and of the disk. */
     public void slowDown(int turns, int diskOperations) {
-        if (process != null) process.turnNs(turns * cluster.tuning.turnNs());
-        long diskNs = diskOperations * cluster.tuning.diskNs();
+        if (process != null) process.turnNs(turns * tuning.turnNs());
+        long diskNs = diskOperations * tuning.diskNs();
         disk.setLatencyNs(diskNs / 4, diskNs);
     }
 
@@ -185,6 +186,11 @@ public final class Machine {
     /** Only while the node is down. */
     public void replaceDisk(SimulatedDisk other) {
         disk = other;
+    }
+
+    /** Gives it settings of its own, while the node is down. Its disk may then be too small, so the cluster's bound is checked. */
+    public void retune(Tuning own) {
+        tuning = own;
     }
 
     public SimulatedHost host() {

@@ -63,6 +63,13 @@ public record Tuning(
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, smaller, storage, budgetBytes);
     }
 
+    /** So that a small heap's log is trimmed, and a new member must be sent a copy. */
+    public Tuning withCheckpointsAfter(int logBytes) {
+        var sooner = replication.withSizes(
+                replication.appendBytes(), logBytes, replication.chunkBytes(), replication.cacheBytes());
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, sooner, storage, budgetBytes);
+    }
+
     public Tuning withMemory(long limitBytes) {
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }

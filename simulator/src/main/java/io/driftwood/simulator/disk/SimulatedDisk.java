@@ -211,7 +211,12 @@ public final class SimulatedDisk {
 
     /** Something else takes all that is free now, and keeps it. What the node frees later, it can use again. */
     public void fill() {
-        roomBytes = usedBytes();
+        leaveFree(0);
+    }
+
+    /** The same, but it leaves so much, or gives that back. */
+    public void leaveFree(long bytes) {
+        roomBytes = usedBytes() + bytes;
     }
 
     private long freeBytes() {
