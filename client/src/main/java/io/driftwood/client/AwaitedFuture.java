@@ -10,23 +10,15 @@ final class AwaitedFuture<T> extends UnracedFuture<T> {
     private volatile boolean isTaken;
     private volatile boolean isChained;
 
-    /** Until then, a stage that is given up may never see the value. */
-    private volatile boolean hasRunStages;
-
     /** The task runs however the future ends, and does not count as waiting for it. */
     AwaitedFuture(Runnable onEnd) {
         var unused = whenComplete((value, failure) -> onEnd.run());
         isChained = false;
-        onGivenUp = () -> {
-            if (!hasRunStages) isChained = false;
-        };
     }
 
     @Override
-    public boolean complete(T value) {
-        boolean isFirst = super.complete(value);
-        if (isFirst) hasRunStages = true;
-        return isFirst;
+    void onStageGivenUp() {
+        isChained = false;
     }
 
     boolean isAwaited() {

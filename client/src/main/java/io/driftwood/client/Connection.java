@@ -94,8 +94,17 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        engine.post(() -> engine.program.closeInOrder(engine.whyStopped(), this::leave));
+        engine.post(this::closeInOrder);
         return closed.copy();
+    }
+
+    /** T2: a redeem that is under way may have a ticket to put back. */
+    private void closeInOrder() {
+        for (CompletableFuture<Void> redeem : engine.redeems.values()) {
+            Runnable goOn = engine.program.holdUpClose();
+            var unused = redeem.thenRun(() -> engine.post(goOn));
+        }
+        engine.program.closeInOrder(engine.whyStopped(), this::leave);
     }
 
     private void leave() {

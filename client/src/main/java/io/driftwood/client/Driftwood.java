@@ -260,9 +260,10 @@ public final class Driftwood implements AutoCloseable {
     }
 
     /**
-     * Lets go of every handle and leaves the cluster. First it acknowledges the messages that receives have returned, and releases
-     * those that it has leased, for up to three seconds. Calls in flight fail with {@link ClosedException}. When the JVM exits, the
-     * client is closed for you, unless {@link Options#stayOpenAtExit} was asked for.
+     * Lets go of every handle and leaves the cluster. First it acknowledges the messages that receives have returned, releases
+     * those that it has leased, and puts back the tickets of redeems that have not returned, for up to three seconds. Calls in
+     * flight fail with {@link ClosedException}. When the JVM exits, the client is closed for you, unless
+     * {@link Options#stayOpenAtExit} was asked for.
      */
     @Override
     public void close() {

@@ -46,7 +46,7 @@ final class TicketCalls {
         return call.send(call.result);
     }
 
-    /** If its caller has cancelled its future, or timed it out, nobody has the object. So the ticket is issued again. */
+    /** If its caller has cancelled its future, or timed it out, or the client is closing, nobody has the object. So the ticket is issued again. */
     private static final class Redeem extends ClientCall {
         private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -68,7 +68,10 @@ final class TicketCalls {
         public void run() {
             CompletableFuture<Void> earlier = engine.first.redeems.putIfAbsent(number, over);
             long leftNs = endNs - engine.deadline(0);
-            if (earlier == null) {
+            // A close sets its flag before it looks for redeems. So it waits for this one, or this one never leaves.
+            if (isClientClosed()) {
+                onFailure(Engine.STOPPED);
+            } else if (earlier == null) {
                 super.run();
             } else if (leftNs <= 0) {
                 onFailure(CallFailure.refused("an earlier redeem of the ticket has yet to be answered"));
@@ -78,7 +81,12 @@ final class TicketCalls {
             }
         }
 
+        private boolean isClientClosed() {
+            return engine.first.isClientClosed.getAsBoolean();
+        }
+
         private Ref read(Reader in) {
+            if (isClientClosed()) result.promise().fail(new ClosedException(Engine.STOPPED.message(), true));
             Ref object = resultOn(in.i64());
             Ref meanwhile = new Ref(HandleOwner.scoped(engine), object.id);
             engine.program.hold(meanwhile.owner.rootSet, object.id);

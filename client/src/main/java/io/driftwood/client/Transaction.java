@@ -352,6 +352,7 @@ public final class Transaction {
     /**
      * Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. A
      * cancel that returns false has come too late, and the body must then {@code join} the future and deal with its message.
+     * So must one that cancels or times out a chained stage, unless an earlier one, such as a {@code thenAccept}, has ended with no value.
      */
     public CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
         synchronized (readings) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionLeases {
     private static final String NOT_AWAITED = "a transaction's body returned, and had neither taken the result of a"
             + " receiveAsync nor cancelled it in time. Its message would be acknowledged unseen. If cancel returns false,"
-            + " join the future";
+            + " or a stage that is chained to the future is cancelled or times out, join the future";
 
     private final HandleOwner scope;
     private final Engine engine;

@@ -10,9 +10,9 @@ import java.util.function.Function;
  * A transaction's receive, or a stage that follows from one. It refuses to be raced against another future, since the loser's
  * message would be acknowledged with nobody having used it.
  */
-class UnracedFuture<T> extends CompletableFuture<T> {
-    /** Runs when this, or a stage that follows from it, is about to be ended from outside, as by a cancel or a timeout. */
-    Runnable onGivenUp = () -> {};
+abstract class UnracedFuture<T> extends CompletableFuture<T> {
+    /** This, or a stage that follows from it, is about to be ended from outside, as by a cancel or a timeout. */
+    abstract void onStageGivenUp();
 
     private static BadArgumentException refusal() {
         return new BadArgumentException("a transaction's receive can't be in a stage that takes either of two futures,"
@@ -22,30 +22,38 @@ class UnracedFuture<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new Later<>(onGivenUp);
+        return new Later<>(this);
     }
 
     /** One that has ended never runs its function. */
     private static final class Later<T> extends UnracedFuture<T> {
-        Later(Runnable onGivenUp) {
-            this.onGivenUp = onGivenUp;
+        private final UnracedFuture<?> source;
+
+        Later(UnracedFuture<?> source) {
+            this.source = source;
+        }
+
+        /** One that has ended with no value has used the message up, and passes nothing on. */
+        @Override
+        void onStageGivenUp() {
+            if (!isDone() || isCompletedExceptionally() || join() != null) source.onStageGivenUp();
         }
 
         @Override
         public boolean cancel(boolean mayInterruptIfRunning) {
-            if (!isDone()) onGivenUp.run();
+            if (!isDone()) source.onStageGivenUp();
             return super.cancel(mayInterruptIfRunning);
         }
 
         @Override
         public boolean complete(T value) {
-            if (!isDone()) onGivenUp.run();
+            if (!isDone()) source.onStageGivenUp();
             return super.complete(value);
         }
 
         @Override
         public boolean completeExceptionally(Throwable failure) {
-            if (!isDone()) onGivenUp.run();
+            if (!isDone()) source.onStageGivenUp();
             return super.completeExceptionally(failure);
         }
     }

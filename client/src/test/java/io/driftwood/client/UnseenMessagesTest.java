@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** T2: a message that no caller has had is neither acknowledged nor overtaken. */
@@ -123,9 +124,44 @@ class UnseenMessagesTest extends ChannelCase {
         });
         stage.reply(expect("LEASE"), leased(2));
         returned.complete(true);
+        assertGivesBack(mistaken);
+    }
+
+    /** The body's future is the stage, which times out after a message has come. */
+    private CompletableFuture<Void> timedOutAt(
+            Function<CompletableFuture<Optional<Message>>, CompletableFuture<Void>> chain) {
+        List<CompletableFuture<Void>> stages = new ArrayList<>();
+        var transaction = scope.async().transact(tx -> {
+            stages.add(chain.apply(tx.receiveAsync(channel, MINUTE)));
+            return stages.get(0);
+        });
+        stage.reply(expect("LEASE"), leased(2));
+        assertTrue(stages.get(0).complete(null));
+        return transaction;
+    }
+
+    private void assertGivesBack(CompletableFuture<?> transaction) {
         stage.none(MessageType.WRITE);
         stage.reply(stage.one(MessageType.READ), ok());
-        failure(BadArgumentException.class, mistaken);
+        failure(BadArgumentException.class, transaction);
         expect("RELEASE 2");
+    }
+
+    @Test
+    void norOneWhoseStageTimedOutWhileItWaitedForItsExecutor() {
+        assertGivesBack(timedOutAt(receive -> receive.thenAcceptAsync(message -> {}, queued -> {})));
+    }
+
+    @Test
+    void norOneThatWasPassedOnToAStageWhichWaitedForAnotherFuture() {
+        assertGivesBack(timedOutAt(receive -> receive.thenApply(Optional::orElseThrow)
+                .thenAcceptBoth(new CompletableFuture<Long>(), (message, rate) -> {})));
+    }
+
+    @Test
+    void aStageMayTimeOutAfterTheOneThatAcceptedTheMessage() {
+        var unused = timedOutAt(
+                receive -> receive.thenAccept(message -> {}).thenCompose(none -> new CompletableFuture<Void>()));
+        expect("ACKNOWLEDGE 2");
     }
 }

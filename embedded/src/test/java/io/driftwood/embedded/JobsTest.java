@@ -18,10 +18,12 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -200,5 +202,23 @@ class JobsTest {
             tx.acknowledge(lease);
             return true;
         });
+    }
+
+    @Test
+    @KnownBug("foreign-stage-is-acknowledged")
+    void aMessageStaysIfAnotherFuturesStageThatWaitedForItTimesOut() throws Exception {
+        scope.send(payments, new Paid(7));
+        scope.raw()
+                .async()
+                .transact(tx -> {
+                    var receive = tx.receiveAsync(payments, PATIENCE);
+                    var work = new CompletableFuture<Long>().thenAcceptBoth(receive, (_, _) -> {});
+                    // This stands for a timeout that comes after the message.
+                    var _ = receive.thenRun(() -> work.complete(null));
+                    return work;
+                })
+                .handle((_, _) -> true)
+                .join();
+        assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, Duration.ofSeconds(1)));
     }
 }

@@ -238,6 +238,11 @@ public final class ProgramProtocol implements Actor {
         channels.close(why, () -> close(why, then));
     }
 
+    /** {@link #closeInOrder} also waits, within its few seconds, until the task that this returns has been run. */
+    public Runnable holdUpClose() {
+        return channels.holdUpClose();
+    }
+
     /** The node has refused a connection, and not for being busy. */
     public void turnedAwayBy(String address, String reason) {
         // Once in, one node that turns us away is no worse than one that is down.

@@ -53,6 +53,7 @@ public final class ChannelTable {
     public final HeldMessages held;
 
     private @Nullable CallFailure closing;
+    private int holdsOnClose;
 
     public ChannelTable(
             ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots, IntSupplier protocol) {
@@ -219,7 +220,20 @@ public final class ChannelTable {
         closing = why;
         endReceives(why);
         held.letGoAll();
-        if (loop.ended() != null || isSettled()) closed();
+        if (loop.ended() != null || mayClose()) closed();
+    }
+
+    /** Returns the task that ends the hold. */
+    public Runnable holdUpClose() {
+        holdsOnClose++;
+        return () -> {
+            holdsOnClose--;
+            if (closing != null && mayClose()) closed();
+        };
+    }
+
+    private boolean mayClose() {
+        return holdsOnClose == 0 && isSettled();
     }
 
     private void endReceives(CallFailure why) {
@@ -237,7 +251,7 @@ public final class ChannelTable {
     private void checkSettled() {
         if (closing == null) return;
         loop.afterEvenIfEnded(0, () -> {
-            if (isSettled()) closed();
+            if (mayClose()) closed();
         });
     }
 
