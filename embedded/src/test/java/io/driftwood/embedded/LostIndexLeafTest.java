@@ -125,6 +125,8 @@ class LostIndexLeafTest {
         TypedScope scope = schema.scope();
         var map = HeapMap.create(schema, Integer.class, Crate.class);
         scope.raw().setLong(requireNonNull(scope.raw().getRef(map.ref(), 0)), TableLayout.TAG, 1);
-        assertDoesNotThrow(() -> map.put(scope, 1, new Crate(1)));
+        assertDoesNotThrow(() -> {
+            map.put(scope, 1, new Crate(1));
+        });
     }
 }
