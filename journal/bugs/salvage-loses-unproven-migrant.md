@@ -10,8 +10,7 @@
 2. Its source was lost between committing the move and telling the destination, and nobody has changed it since. The destination can't tell that from a move that was called off, after which the object may have been written. No fix is possible while `migrate` returns at the commit.
 3. Its birthplace has gone back to before it was made, and has an earlier object in its slot. That one is kept, since it may be the only way to much else there.
 4. The directory has gone back too, and no longer lists its birthplace.
-5. A shard that it was passing through was lost just after its birthplace had learned of the copy. It survives that salvage, but never gets its id, and so is lost if a later salvage loses the birthplace. An independent check showed this on real processes.
 
-**What is left to try.** For the first and the last, each birthplace could pass over its forwarders after the upgrade and in each salvage, and tell the destinations. Until then, to migrate the object again gives it an id. For the second, `migrate` could wait for `UNPIN`, at the price of a round trip and a write.
+**What is left to try.** For the first, each birthplace could pass over its forwarders after the upgrade, and tell the destinations. Until then, to migrate the object again gives it an id. For the second, `migrate` could wait for `UNPIN`, at the price of a round trip and a write.
 
 **Test.** `RelinkingTest.oneThatMigratedBeforeTheUpgradeIsOffered`.

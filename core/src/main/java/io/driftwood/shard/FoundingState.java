@@ -32,6 +32,10 @@ final class FoundingState {
         return cluster == foundedCluster && phase != FoundingPhase.DROP;
     }
 
+    boolean isPruning() {
+        return phase == FoundingPhase.PRUNE;
+    }
+
     long pruned() {
         return pruned;
     }
@@ -51,10 +55,14 @@ final class FoundingState {
                 if (state.protocol >= 10) state.heap.adoption().skipGenerations(cluster >>> ClusterMap.ORIGIN_BITS);
             }
             case SETTLE -> settle(state, BitSet.valueOf(record.longs())::get);
+            case RELINK -> state.incoming.acceptWritten();
             // Every move has ended everywhere. What is left is of moves that their sources have lost, and would pin
             // copies for ever, or be taken for the answers to new moves with the same numbers.
-            case RELINK, PRUNE -> state.incoming.forgetAll();
-            case RELINK_OLDER, SURVEY, OPEN -> {}
+            case PRUNE, SURVEY -> {
+                FoundingPhase forgetsAt = state.protocol >= 10 ? FoundingPhase.SURVEY : FoundingPhase.PRUNE;
+                if (phase == forgetsAt) state.incoming.forgetAll();
+            }
+            case RELINK_OLDER, OPEN -> {}
         }
     }
 

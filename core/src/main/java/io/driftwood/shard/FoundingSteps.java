@@ -125,6 +125,12 @@ final class FoundingSteps {
     /** A shard that is a step behind may have yet to free a forwarder which the asker should find gone. */
     void probed(Link from, ProbeMessage probe) {
         if (step() < probe.step()) return;
+        long[] unproven = state.incoming.unproven(probe.refs());
+        if (state.founding.isPruning() && unproven.length > 0) {
+            // Only forwarders' targets are probed in this phase. The probe is answered when it is repeated.
+            log.add(RecordKind.FORWARDED, Reader.of(new Writer().longs(unproven).toArray()), Priority.SYSTEM);
+            return;
+        }
         long[] absent = LongStream.of(probe.refs())
                 .filter(ref -> !state.heap.contains(ref))
                 .toArray();

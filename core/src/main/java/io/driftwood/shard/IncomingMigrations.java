@@ -8,9 +8,14 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** T4: this shard's side of other shards' migrations. Each source is an exactly-once client of it. */
@@ -127,10 +132,33 @@ final class IncomingMigrations {
         if (arrival.origin() != Refs.NULL) heap.setOrigin(Refs.slot(arrival.copy()), arrival.origin());
     }
 
+    private Stream<Arrival> pinned() {
+        return sources.values().stream()
+                .flatMap(source -> source.arrivals.values().stream())
+                .filter(Arrival::pinned);
+    }
+
+    void acceptWritten() {
+        pinned().filter(this::isWritten).forEach(this::accept);
+    }
+
+    /** Those of these objects that are copies, and have yet to be given their ids. */
+    long[] unproven(long[] refs) {
+        Set<Long> waiting = pinned().filter(arrival -> arrival.origin() != heap.origin(Refs.slot(arrival.copy())))
+                .map(Arrival::copy)
+                .collect(Collectors.toSet());
+        return LongStream.of(refs).filter(waiting::contains).toArray();
+    }
+
+    /** T7. A forwarder leads to each of these, and only a committed move makes one. */
+    void acceptForwarded(long[] copies) {
+        Arrays.sort(copies);
+        pinned().filter(arrival -> Arrays.binarySearch(copies, arrival.copy()) >= 0)
+                .forEach(this::accept);
+    }
+
     /** No move may be under way anywhere, and no cycle. */
     void forgetAll() {
-        for (Source source : sources.values())
-            source.arrivals.values().stream().filter(this::isWritten).forEach(this::accept);
         sources.clear();
     }
 
@@ -143,9 +171,7 @@ final class IncomingMigrations {
 
     /** Whether this is a copy whose source has not finished with it. */
     boolean isArriving(long ref) {
-        return sources.values().stream()
-                .flatMap(source -> source.arrivals.values().stream())
-                .anyMatch(arrival -> arrival.pinned() && arrival.copy() == ref);
+        return pinned().anyMatch(arrival -> arrival.copy() == ref);
     }
 
     void forEachPin(LongConsumer pin) {

@@ -39,6 +39,8 @@ enum RecordKind implements Coded {
     RELINK(40),
     /** A list of the copies to which a founding has not relinked their ids. */
     DISOWN(41),
+    /** A list of the copies whose moves a founding has proved, by finding a forwarder to each. */
+    FORWARDED(42),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
     PROTOCOL(30),
     /** The {@link ShardSettings} for the records that follow. */

@@ -218,6 +218,7 @@ public final class Shard implements StateMachine {
             case ENTER_STEP -> state.founding.enter(record, state);
             case ROOT_COMMAND -> state.roots.protection.apply(RootCommand.read(record));
             case RELINK -> state.founding.relink(record, state);
+            case FORWARDED -> state.incoming.acceptForwarded(record.longs());
             case DISOWN -> state.founding.disown(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {

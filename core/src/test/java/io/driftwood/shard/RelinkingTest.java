@@ -17,6 +17,7 @@ import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProbeAckMessage;
+import io.driftwood.wire.message.ProbeMessage;
 import io.driftwood.wire.message.RelinkMessage;
 import io.driftwood.wire.message.StepMessage;
 import java.util.ArrayList;
@@ -65,6 +66,21 @@ class RelinkingTest {
         assertEquals(Map.of(remote(1), stale), offers(FoundingPhase.RELINK_OLDER));
         salvage(NONE, OTHER);
         assertEquals(Map.of(), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    void aForwarderThatSurvivesOneSalvageProvesTheMoveForTheNext() {
+        upgrade();
+        long forwarded = arrive(1);
+        arrive(2);
+        salvage(NONE, OTHER);
+        offers(FoundingPhase.RELINK);
+        offers(FoundingPhase.PRUNE);
+        send(new ProbeMessage(Rig.OTHER_SHARD, step, 1, new long[] {forwarded}));
+        offers(FoundingPhase.SURVEY);
+        assertFalse(rig.follower.hasTransitPins());
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(remote(1), forwarded), offers(FoundingPhase.RELINK));
     }
 
     @Test

@@ -18,10 +18,12 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Ancestry;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Findings;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -95,9 +97,8 @@ public final class FoundingScene {
             var check = new FoundingCheck(
                     world, firstShadows, shadows, remains.plan().map());
             var faults = new FoundingFaults(world, net, random.split(), cluster, latencyNs);
-            FoundingPhase phase = isInterrupted
-                    ? FoundingPhase.values()[random.nextInt(FoundingPhase.OPEN.ordinal())]
-                    : FoundingPhase.OPEN;
+            FoundingPhase phase =
+                    isInterrupted ? random.pick(phasesOf(remains.plan().map())) : FoundingPhase.OPEN;
             FoundingPhase last = isInterrupted && random.chance(50) ? null : phase;
             BooleanSupplier isOpen = () ->
                     cluster.map().version() > 0 && !cluster.map().ancestry().isFounding();
@@ -116,6 +117,13 @@ public final class FoundingScene {
             checkSecondCopies(remains, interrupted);
             found(Remains.of(List.of(interrupted), first.tuning().storage(), random), shadows, false);
         }
+    }
+
+    private static List<FoundingPhase> phasesOf(ClusterMap map) {
+        var phases = EnumSet.range(FoundingPhase.DROP, FoundingPhase.SURVEY);
+        if (!map.ancestry().hasLoss() || map.protocol() < 10)
+            phases.removeAll(EnumSet.of(FoundingPhase.RELINK, FoundingPhase.RELINK_OLDER));
+        return List.copyOf(phases);
     }
 
     /** R1: what was on two disks is still, so the loss of a source loses none of it. */
