@@ -25,7 +25,7 @@ The choices below were made by reasoning, and only the chosen ones were built.
 A message that comes back is at the head because it never left. The price is a search past the leased cells, once after each return, which a cursor spares all other leases. It is bounded by the limit on leases.
 
 **What the length and the capacity count.** If they counted leased messages, a transaction that receives from a full channel and sends to it could never commit when the channel is a participant,
-and a length read just after a receive would depend on whether the acknowledgement had landed. So they count only messages that wait, as they did. The capacity [has since come to count leased ones too](bugs/channel-outgrows-capacity.md).
+and a length read just after a receive would depend on whether the acknowledgement had landed. So they count only messages that wait, as they did. To count leased ones against the capacity [was tried later, and undone](bugs/channel-outgrows-capacity.md).
 
 **A send at a participant.** The first idea was to link the cell at the prepare, marked as pending, and let senders pass each other. That is not serializable: T1 prepares its send, T2 prepares one behind it,
 T2 commits having read what T1 then overwrites, and the queue says that T1 came first. To link at the decision is no better, since decisions from two homes arrive in any order. So a prepared send locks the tail.

@@ -1,6 +1,6 @@
 # channel-outgrows-capacity: a channel for 4 held 200 messages
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by** an independent check.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A send was admitted by the count of messages that had no lease, and those that came back had no bound. [That was chosen](../message-leases.md) so that a transaction could receive from a full channel and send to it.
 
-**Fix.** From version 10 of the protocol a leased message keeps its room. A commit is credited with the messages that it acknowledges in the same channel. That is sound at a participant too, since its sends and acknowledgements are decided together, and the tail is locked meanwhile. The count is derived from the leases, so no checkpoint changes.
+**Fix.** None yet. In commit e18ca937 a leased message kept its room, and a commit was credited with the messages that it acknowledged in the same channel. That held the bound, but stopped channels in three ways: [dead-consumer-keeps-room](dead-consumer-keeps-room.md), [commit-waits-for-its-own-room](commit-waits-for-its-own-room.md) and [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md). Those are worse than a long queue, so it was undone.
 
-**Tests.** `MessagesTest.aLeasedMessageKeepsItsRoomUnlessTheSameCommitAcknowledgesIt`. `aPreparedSendDoesNotOvertakeOneThatWaitsForRoom` made its room by leasing, and now acknowledges too. `CloseOnAFullShardTest` put its eight messages in a channel for one, and now opens one for eight.
+Any leased message may come back, and none may be dropped. So every rule that holds the bound must keep the room of a dead program's leases until they end. A fix has first to give the leases of plain receives a short time, and renew them.
 
-**Cost.** A program that leases from a full channel, and sends to it before it acknowledges, must do both in one transaction. Two full channels whose consumers each send to the other now wait for each other, as any bounded queues do.
+**Tests.** `MessagesTest.messagesThatComeBackLeaveAChannelWithinItsCapacity` is expected to fail.
+
+**Cost.** None.

@@ -82,7 +82,7 @@ final class ShardState implements RootProvider {
         mutator = new Mutator(heap, collector, locks, claims);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
-        channels = new ChannelQueues(heap, mutator, locks, space, () -> protocol);
+        channels = new ChannelQueues(heap, mutator, locks, space);
         forwarders = new Forwarders(heap, collector);
         outgoing = new OutgoingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);
         incoming = new IncomingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);

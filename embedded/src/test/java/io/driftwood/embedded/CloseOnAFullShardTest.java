@@ -30,7 +30,7 @@ class CloseOnAFullShardTest {
             Driftwood heap = Driftwood.connect(cluster.options().stayOpenAtExit());
             Place place = Place.onShard(cluster.status().shards().getLast().id());
             Scope scope = heap.scope(PATIENCE);
-            Ref channel = scope.openChannel(place, MESSAGES);
+            Ref channel = scope.openChannel(place, 1);
             scope.setRoot("channel", channel);
             for (int i = 0; i < MESSAGES; i++) sendAndTakeInHand(scope, channel);
             Scope filler = heap.scope();

@@ -21,6 +21,7 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,9 +189,7 @@ class MessagesTest extends ThreeNodeCase {
         send(small, 1, 2);
         var waitsForRoom = scope.send(small, Draft.of().longs(3));
         world.runFor(500 * MS);
-        var both = await(scope.lease(small, 2, MINUTE, MINUTE));
-        assertEquals(2, both.size());
-        await(scope.acknowledge(both));
+        assertEquals(2, await(scope.lease(small, 2, MINUTE, MINUTE)).size());
         await(commit(scope, tx -> {
             tx.send(first, Draft.of());
             tx.send(small, Draft.of().longs(4));
@@ -240,22 +239,38 @@ class MessagesTest extends ThreeNodeCase {
     }
 
     @Test
-    void aLeasedMessageKeepsItsRoomUnlessTheSameCommitAcknowledgesIt() {
-        Ref first = await(scope.openChannel(Place.onShard(1), 10));
+    void aLeaseThatNobodyEndsHoldsUpNoSend() {
         Ref small = await(scope.openChannel(Place.onShard(3), 1));
         send(small, 1);
-        for (boolean isParticipant : List.of(false, true)) {
-            var job = await(scope.lease(small, MINUTE, MINUTE)).orElseThrow();
-            assertInstanceOf(
-                    ChannelFullException.class,
-                    await(scope.send(small, Draft.of()).handle((_, failure) -> failure)));
-            await(commit(scope, tx -> {
-                if (isParticipant) tx.replaceRoot("first", first);
-                tx.send(small, Draft.of().longs(2));
-                tx.acknowledge(job);
-            }));
-        }
+        assertTrue(await(scope.lease(small, Duration.ofHours(1), MINUTE)).isPresent());
+        send(small, 2);
         assertEquals(List.of("2"), drain(small));
+    }
+
+    @Test
+    void aCommitDoesNotWaitBehindASendForTheRoomOfItsOwnMessages() {
+        Ref small = await(scope.openChannel(Place.onShard(3), 2));
+        send(small, 1, 2);
+        var waitsForRoom = scope.send(small, Draft.of().longs(3));
+        world.runFor(300 * MS);
+        var both = await(scope.lease(small, 2, MINUTE, MINUTE));
+        await(commit(scope, tx -> {
+            both.forEach(tx::acknowledge);
+            tx.send(small, Draft.of().longs(4));
+        }));
+        await(waitsForRoom);
+        assertEquals(List.of("3", "4"), drain(small));
+    }
+
+    @Test
+    @KnownBug("channel-outgrows-capacity")
+    void messagesThatComeBackLeaveAChannelWithinItsCapacity() {
+        Ref small = await(scope.openChannel(Place.onShard(3), 1));
+        send(small, 1);
+        var job = await(scope.lease(small, MINUTE, MINUTE)).orElseThrow();
+        await(scope.send(small, Draft.of().longs(2)).handle((_, _) -> true));
+        job.release();
+        assertEquals(1, drain(small).size());
     }
 
     @Test

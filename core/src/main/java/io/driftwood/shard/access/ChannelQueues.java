@@ -11,7 +11,6 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,22 +54,17 @@ public final class ChannelQueues {
     private static final int WORK_BYTES_PER_LEASE = 256;
     private static final int LEASES_ENDED_PER_ENTRY = 256;
 
-    /** U3: before this version of the protocol, a leased message took no room in its channel. */
-    private static final int LEASES_TAKE_ROOM_SINCE = 10;
-
     public final LeaseTable leases = new LeaseTable();
     private final Heap heap;
     private final Mutator mutator;
     private final LockTable locks;
     private final TableSpace space;
-    private final IntSupplier protocol;
 
-    public ChannelQueues(Heap heap, Mutator mutator, LockTable locks, TableSpace space, IntSupplier protocol) {
+    public ChannelQueues(Heap heap, Mutator mutator, LockTable locks, TableSpace space) {
         this.heap = heap;
         this.mutator = mutator;
         this.locks = locks;
         this.space = space;
-        this.protocol = protocol;
     }
 
     public void open(long blank, int capacity) {
@@ -80,7 +74,6 @@ public final class ChannelQueues {
 
     public void send(long ref, long message) {
         checkSend(ref, 0);
-        checkRoomBesideLeases(ref, 1);
         commitSend(ref, cellFor(message));
     }
 
@@ -93,19 +86,6 @@ public final class ChannelQueues {
         if (heap.getLong(channel, LENGTH) + earlier >= capacity)
             throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
         checkNotSwept(heap.getRef(channel, LAST));
-    }
-
-    /**
-     * A leased message may come back, so it keeps its room until it is acknowledged.
-     *
-     * @param more how many messages a request sends to the channel, less those that it acknowledges
-     */
-    public void checkRoomBesideLeases(long ref, int more) {
-        if (more <= 0 || protocol.getAsInt() < LEASES_TAKE_ROOM_SINCE) return;
-        int channel = channel(ref);
-        long capacity = heap.getLong(channel, CAPACITY);
-        if (heap.getLong(channel, LENGTH) + leases.countIn(ref) + more > capacity)
-            throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
     }
 
     /** Makes a cell for a message, which is in no channel yet. */

@@ -34,7 +34,6 @@ public final class LeaseTable {
     private final TreeSet<CellLease> byEnd =
             new TreeSet<>(Comparator.comparingLong(CellLease::endMs).thenComparingLong(CellLease::cell));
     private final TreeMap<Integer, Integer> countByHolder = new TreeMap<>();
-    private final TreeMap<Long, Integer> countByChannel = new TreeMap<>();
 
     /** By channel: a cell that is leased, as all before it are. The search for a waiting message begins after it. */
     private final TreeMap<Long, Long> cursors = new TreeMap<>();
@@ -61,10 +60,6 @@ public final class LeaseTable {
         return byCell.size();
     }
 
-    int countIn(long channel) {
-        return countByChannel.getOrDefault(channel, 0);
-    }
-
     /** Promise 15: no one program may take all the places. Null if it may have another. */
     @Nullable
     Limit limitReachedBy(int program) {
@@ -86,14 +81,12 @@ public final class LeaseTable {
         check(byCell.put(lease.cell(), lease) == null, "T2: a message has one lease at a time");
         if (lease.endMs() != NO_END) byEnd.add(lease);
         countByHolder.merge(lease.holder(), 1, Integer::sum);
-        countByChannel.merge(lease.channel(), 1, Integer::sum);
     }
 
     public void remove(CellLease lease) {
         check(lease.equals(byCell.remove(lease.cell())), "T2: a lease ends once");
         byEnd.remove(lease);
         countByHolder.computeIfPresent(lease.holder(), (_, count) -> count == 1 ? null : count - 1);
-        countByChannel.computeIfPresent(lease.channel(), (_, count) -> count == 1 ? null : count - 1);
     }
 
     long cursor(long channel) {

@@ -65,7 +65,6 @@ final class Edits {
     private int firstEffect;
     private int firstLock;
     private int sendsBefore;
-    private int acknowledgedBefore;
     private int highestLongEdited;
     private boolean isExclusive;
     private final List<KeyEdit> keyEdits = new ArrayList<>();
@@ -171,14 +170,12 @@ final class Edits {
         firstEffect = effects.count();
         firstLock = wantedLocks == null ? 0 : wantedLocks.size();
         sendsBefore = sends;
-        acknowledgedBefore = acknowledged.size();
         highestLongEdited = -1;
         isExclusive = false;
     }
 
     private void endObject() {
         if (object == Refs.NULL) return;
-        channels.checkRoomBesideLeases(object, sends - sendsBefore - (acknowledged.size() - acknowledgedBefore));
         if (needsLock) takeExclusively();
         needsLock = false;
         if (!keyEdits.isEmpty()) {
