@@ -14,6 +14,6 @@ That has always been so at a full channel. Sends that wait for each other are no
 
 The first plan was to number each run of sends, and keep the broken ones in the session, which would have changed the checkpoint. But the session already keeps every reply that the program may not have, and those say which requests have run.
 
-**Tests.** `MessagesTest.pipelinedSendsAreNotRefusedBesidePreparedOnes`, which was expected to fail. `ShardFuzzTest` and the golden conversation have the new request.
+**Tests.** `MessagesTest.pipelinedSendsAreNotRefusedBesidePreparedOnes`, which was expected to fail. `BehindTest` and the golden conversation have the new request.
 
 **Cost.** Protocol: one kind of request, in version 10, which adds 11 bytes to a pipelined send. Until an upgrade has been finished, and for older clients, an overtaken send is still refused.

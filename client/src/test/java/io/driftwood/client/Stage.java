@@ -21,6 +21,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
@@ -62,6 +63,9 @@ final class Stage implements Loop {
 
     /** The version that renewals name. */
     long latestMap = 1;
+
+    /** The version of the protocol that its next map names. */
+    int protocol = VersionRange.SPOKEN.oldest();
 
     /** What the answers to pings say of the writes that a leader has (A5). */
     long lastRun;
@@ -155,7 +159,9 @@ final class Stage implements Loop {
             shards.add(new ClusterMap.ShardEntry(n, members, true, 1 << 20));
         }
         Writer map = frame(MessageType.MAP, 0);
-        new ClusterMap(99, count, entries, new int[] {1, 2, 3}, shards, 1).write(map);
+        new ClusterMap(99, count, entries, new int[] {1, 2, 3}, shards, 1)
+                .withProtocol(protocol)
+                .write(map);
         deliver(1, map);
     }
 

@@ -123,21 +123,11 @@ final class FuzzRun implements ShardObserver {
         List<byte[]> frame = new ArrayList<>();
         for (int left = random.nextBoolean() ? 1 : random.nextInt(1, 5); left > 0; left--)
             frame.add(requests.next(kind));
-        if (frame.size() == 4) frame.set(3, behind(2, frame.get(3)));
         unanswered = frame;
         // So the collector decides on one state, and its records are applied just before the frame or just after it.
         slices();
         rig.submit(MessageType.valueOf(kind.name()), frame);
         slices();
-    }
-
-    private static byte[] behind(int index, byte[] request) {
-        return new Writer()
-                .code(RequestKind.BEHIND)
-                .i64(0)
-                .u16(index)
-                .raw(request, 0, request.length)
-                .toArray();
     }
 
     private void slices() {
@@ -148,14 +138,10 @@ final class FuzzRun implements ShardObserver {
         if (unanswered.isEmpty() || rig.program.frames.isEmpty()) return;
         Reader reply = rig.nextReply();
         model.workBytes = 0;
-        List<Outcome> outcomes = new ArrayList<>();
         for (byte[] request : unanswered) {
             Outcome outcome = Outcome.read(reply);
             byte[] body = reply.bytes();
             count(outcome);
-            model.outcomesOfFrame = List.copyOf(outcomes);
-            outcomes.add(outcome);
-            if (outcome == Outcome.OK && outcomes.size() == 4) count(RequestKind.BEHIND);
             if (outcome == Outcome.BUSY && model.workBytes > 128 << 10) continue;
             ShardModel.Reply expected = model.run(request, kind);
             String words = IN_WORDS.contains(outcome) && body.length > 0

@@ -40,7 +40,9 @@ class ShardFuzzTest {
             assertTrue(counts.containsKey(op.name()), "never " + op);
             assertTrue(op == Op.MIGRATE || counts.containsKey("undone " + op), "never undone: " + op);
         }
-        for (RequestKind kind : RequestKind.values()) assertTrue(counts.containsKey(kind.name()), "never " + kind);
+        // Its shards run version 9, which lacks that one. BehindTest has it.
+        for (RequestKind kind : EnumSet.complementOf(EnumSet.of(RequestKind.BEHIND)))
+            assertTrue(counts.containsKey(kind.name()), "never " + kind);
         for (Op op : Op.values()) {
             if (op != Op.PUTS && !ModelCommit.GUARDS.contains(op) && !ModelCommit.EDITS.contains(op)) continue;
             for (String how : List.of("COMMIT ", "undone COMMIT ", "PREPARE ", "undone PREPARE "))

@@ -36,8 +36,6 @@ final class ShardModel {
     /** Roughly the bytes that requests have handled. A shard may answer BUSY to the rest of a frame that handles many. */
     long workBytes;
 
-    List<Outcome> outcomesOfFrame = List.of();
-
     /** The operations that the latest request got through, whether or not it failed later. */
     final List<Op> completed = new ArrayList<>();
 
@@ -76,7 +74,6 @@ final class ShardModel {
         requestKind = null;
         try {
             requestKind = RequestKind.read(in);
-            if (requestKind == RequestKind.BEHIND && kind == FrameKind.WRITE) behind(in.i64(), in.u16());
             hasNames = requestKind == null;
             require(hasNames || kind == FrameKind.WRITE);
             if (requestKind != null) new ModelCommit(this, in).run(requestKind, out);
@@ -93,14 +90,6 @@ final class ShardModel {
         } finally {
             workBytes += out.length() + 32L * named.size();
         }
-    }
-
-    /** The rig resolves each frame before it sends the next, so no other frame's reply is kept. */
-    private void behind(long frame, int index) {
-        require(frame == 0 && index < outcomesOfFrame.size(), Outcome.BUSY);
-        require(outcomesOfFrame.get(index) != Outcome.CHANNEL_FULL, Outcome.CHANNEL_FULL);
-        require(outcomesOfFrame.get(index) == Outcome.OK, Outcome.BUSY);
-        requestKind = RequestKind.read(in);
     }
 
     void perform(Op op, boolean first) {

@@ -9,6 +9,9 @@ public record RequestPlace(long frame, int index) {
     /** The first version of the protocol that has {@link RequestKind#BEHIND}. */
     public static final int SINCE_PROTOCOL = 10;
 
+    /** U3: how a shard refuses that until its own log has switched, just as the releases do that lack it. */
+    public static final String UNKNOWN_YET = "malformed request: unknown code 76 for RequestKind";
+
     public static final long SAME_FRAME = 0;
 
     /** No request has run there. */

@@ -18,6 +18,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.message.PassedReplyMessage;
 import java.util.Collection;
 import java.util.HashMap;
@@ -402,7 +403,13 @@ public final class Dispatcher implements OutcomeHandler {
                         request,
                         new CallFailure(Kind.LEASE_ENDED, "the message's lease had ended before it was acknowledged"));
             case WRONG_TYPE -> fail(request, new CallFailure(Kind.WRONG_TYPE, in.string()));
-            case BAD_ARGUMENT -> fail(request, CallFailure.badArgument(in.string()));
+            case BAD_ARGUMENT -> {
+                String why = in.string();
+                // U3: the map can tell of the switch before the shard's log has it.
+                if (why.equals(RequestPlace.UNKNOWN_YET))
+                    retry(request, shard, CallFailure.refused("shard " + shard + " has yet to finish its upgrade"));
+                else fail(request, CallFailure.badArgument(why));
+            }
             case OK -> throw new AssertionError(outcome);
         }
     }
