@@ -162,6 +162,7 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
         String why = failure.message();
         return switch (failure.kind()) {
             case REFUSED -> new RefusedException(why);
+            case OUTRUN -> new RefusedException(why, true);
             case OVERLOADED -> new OverloadedException(why);
             case HEAP_FULL -> new HeapFullException(why);
             case CHANNEL_FULL -> new ChannelFullException(why);

@@ -4,7 +4,19 @@ package io.driftwood.client;
 public class RefusedException extends DriftwoodException {
     private static final long serialVersionUID = 1;
 
+    private final boolean hasLostRace;
+
     public RefusedException(String message) {
+        this(message, false);
+    }
+
+    RefusedException(String message, boolean hasLostRace) {
         super(message);
+        this.hasLostRace = hasLostRace;
+    }
+
+    /** For collections: whether it is of a transaction that met a rival, and had no time for another attempt. */
+    public final boolean hasLostRace() {
+        return hasLostRace;
     }
 }

@@ -232,10 +232,12 @@ final class MapLoader<V> {
     }
 
     /** It was too large for a request or a queue, or for its deadline among other writers. In an outage, each half would only wait as long again. */
-    private static boolean mayDoInHalves(Throwable thrown, boolean hasLostRace) {
+    private static boolean mayDoInHalves(Throwable thrown, boolean hasRunAgain) {
         return thrown instanceof BadArgumentException
                 || thrown instanceof OverloadedException
-                || (hasLostRace && thrown instanceof RefusedException && !(thrown instanceof HeapFullException));
+                || (thrown instanceof RefusedException refusal
+                        && (hasRunAgain || refusal.hasLostRace())
+                        && !(thrown instanceof HeapFullException));
     }
 
     private CompletableFuture<Boolean> write(TypedTransaction tx, List<EntryWrite<V>> writes) {

@@ -14,6 +14,8 @@ public record CallFailure(
         @Nullable Obstacle obstacle) {
     public enum Kind {
         REFUSED,
+        /** A transaction is refused, since it has lost a race and has no time for another. */
+        OUTRUN,
         OVERLOADED,
         HEAP_FULL,
         CHANNEL_FULL,

@@ -307,7 +307,8 @@ public final class Contention {
         }
 
         CallFailure outOfTime() {
-            return CallFailure.refused(
+            return new CallFailure(
+                    CallFailure.Kind.OUTRUN,
                     "the transaction has no time left for another attempt, after " + conflicts + ": " + conflict);
         }
 
