@@ -6,7 +6,6 @@ import io.driftwood.wire.Writer;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +65,7 @@ record ComponentKey(
         return items;
     }
 
-    /** The bytes that a {@link KeyCodec} would give, or null if the component is null. */
+    /** The bytes that a {@link KeyCodec} would give, or null if the component or any part of it is null. */
     byte @Nullable [] in(StoredRecord holder) {
         if (holder.isCoded(component)) return encode(holder.decoded(component));
         if (simple != null) return encode(holder.simple(component, simple));
@@ -77,11 +76,22 @@ record ComponentKey(
         if (nested == null) return null;
         Writer out = new Writer();
         for (ComponentKey part : parts) {
-            byte[] bytes = Objects.requireNonNull(part.in(nested), KeyCodec.NO_NULLS);
+            byte[] bytes = part.in(nested);
+            if (bytes == null) return null;
             out.raw(bytes, 0, bytes.length);
         }
         KeyCodec.checkLength(out.length());
         return out.toArray();
+    }
+
+    /** Throws if this program has given a part of the key as null. One that its record lacks is not its fault. */
+    void checkOwnParts(StoredRecord holder) {
+        StoredRecord nested = parts.isEmpty() || holder.isCoded(component) ? null : holder.nested(component, typeName);
+        if (nested == null) return;
+        for (ComponentKey part : parts) {
+            if (nested.isOwnNull(part.component)) throw new NullPointerException(KeyCodec.NO_NULLS);
+            part.checkOwnParts(nested);
+        }
     }
 
     private static byte @Nullable [] encode(@Nullable Object key) {

@@ -56,7 +56,7 @@ final class IndexKeys<V> {
         if (heaps.isOfEarlierRelease()) component = declared.component;
         boolean isAccessor = component != null && declared.component != null;
         boolean isSameType = declared.codec.matches(heaps.keys());
-        if (!isSameType && !(isAccessor && Widths.areOfOneKind(declared.codec.name(), heaps.keys())))
+        if (!isSameType && !(isAccessor && Widths.areOfOneKind(declared.codec, heaps.keys())))
             throw new DeclarationException(
                     "the heap has the index '" + heaps.name() + " by " + heaps.keys() + "', not '" + heaps.name()
                             + " by " + declared.codec.declaration() + "'" + declared.codec.advice());
@@ -85,6 +85,7 @@ final class IndexKeys<V> {
             throw new DeclarationException("the map has an index called " + this + ", so it can't hold a " + value
                     + ", which is not @Immutable");
         NavigableSet<byte[]> keys = keysOf(value, inMap, widened);
+        if (component != null && keys.isEmpty()) component.checkOwnParts(value);
         if (component != null && function != null && !keys.equals(asDeclared(value, inMap))) throw mismatch();
         return keys;
     }

@@ -1,16 +1,34 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.collections.Range.Bound;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /** An index keeps the type of keys that it was built with. This turns a range of wider or narrower numbers into a range of those. */
 record Widths(KeyCodec<?> own, String heaps) {
     private static final List<String> WHOLE = List.of("Byte", "Short", "Integer", "Long");
 
-    static boolean areOfOneKind(String one, String other) {
-        return Stream.of(WHOLE, List.of("Float", "Double"), List.of("BigInteger", "BigDecimal"))
-                .anyMatch(kind -> kind.contains(one) && kind.contains(other));
+    /** Not for a {@code float} inside a record, since rounding that would change the order of the keys. */
+    static boolean areOfOneKind(KeyCodec<?> own, String heaps) {
+        if (Set.of("Float", "Double").containsAll(List.of(own.name(), heaps))) return true;
+        String kinds = kindsIn(heaps);
+        return own.matches(own.name() + heaps.substring(kinds.length()))
+                && widest(own.name()).equals(widest(kinds));
+    }
+
+    private static String kindsIn(String declaration) {
+        return declaration.split(" as ", 2)[0];
+    }
+
+    private static String widest(String kinds) {
+        return kinds.replace("BigInteger", "BigDecimal").replaceAll(String.join("|", WHOLE), "Long");
+    }
+
+    /** A record's key is those of its simple parts, one after another. */
+    private static List<String> partsOf(String kinds) {
+        return List.of(kinds.replaceAll("[()]", "").split(", ", -1));
     }
 
     boolean differ() {
@@ -27,17 +45,47 @@ record Widths(KeyCodec<?> own, String heaps) {
     }
 
     private Bound convert(Bound bound, boolean isHigh) {
+        if (own.type().isRecord()) return amongRecords(bound);
         Number key = (Number) own.read(bound.start(), 0);
-        if (WHOLE.contains(heaps)) return amongWhole(key.longValue(), bound.isAfter());
+        if (WHOLE.contains(heaps)) return amongWhole(heaps, key.longValue(), bound.isAfter());
         if (heaps.equals("Double")) return amongDoubles(key.floatValue(), bound.isAfter());
         return isCoarser() ? Bound.at(key.floatValue(), isHigh) : bound;
     }
 
-    private Bound amongWhole(long key, boolean isAfter) {
-        long least = -1L << ((Byte.SIZE << WHOLE.indexOf(heaps)) - 1);
-        long nearest = Math.max(least, Math.min(~least, key));
+    private Bound amongRecords(Bound bound) {
+        List<String> from = partsOf(own.name());
+        List<String> to = partsOf(kindsIn(heaps));
+        Reader in = Reader.of(bound.start());
+        Writer out = new Writer();
+        for (int part = 0; in.remaining() > 0; part++) {
+            String kind = from.get(part);
+            if (kind.isEmpty()) continue;
+            KeyCodec<?> codec = KeyCodec.named(kind.replace("enum", "String").replace("Handle", "Long"))
+                    .orElseThrow();
+            int start = bound.start().length - in.remaining();
+            Object key = codec.reader().apply(in);
+            if (!WHOLE.contains(kind)) {
+                out.raw(bound.start(), start, bound.start().length - in.remaining() - start);
+                continue;
+            }
+            long number = ((Number) key).longValue();
+            Bound nearest = amongWhole(to.get(part), number, bound.isAfter());
+            out.raw(nearest.start(), 0, nearest.start().length);
+            // No key has this number, so the parts after it decide nothing.
+            if (nearestWhole(to.get(part), number) != number) return new Bound(out.toArray(), nearest.isAfter());
+        }
+        return new Bound(out.toArray(), bound.isAfter());
+    }
+
+    private static long nearestWhole(String kind, long key) {
+        long least = -1L << ((Byte.SIZE << WHOLE.indexOf(kind)) - 1);
+        return Math.max(least, Math.min(~least, key));
+    }
+
+    private static Bound amongWhole(String kind, long key, boolean isAfter) {
+        long nearest = nearestWhole(kind, key);
         List<Number> widths = List.of((byte) nearest, (short) nearest, (int) nearest, nearest);
-        return Bound.at(widths.get(WHOLE.indexOf(heaps)), nearest == key ? isAfter : key > nearest);
+        return Bound.at(widths.get(WHOLE.indexOf(kind)), nearest == key ? isAfter : key > nearest);
     }
 
     /** By halving, it finds the least double that lies above the bound once it has been rounded. */

@@ -118,6 +118,12 @@ public final class StoredRecord {
         return new StoredRecord(record, isImmutable, declarations.apply(record), inner, type, declarations);
     }
 
+    /** Whether this program's record has the component, and it was stored as null. */
+    public boolean isOwnNull(String component) {
+        RecordShape.Member member = ownMember(component);
+        return member != null && member.position() < plain.size() && member.plainIn(plain) == null;
+    }
+
     private int positionOf(String component) {
         for (int position = 0; position < components.size(); position++)
             if (components.get(position).name().equals(component)) return position;
