@@ -19,6 +19,8 @@ one that the program had constructed, and inherited. The same held for a nested 
 Three smaller faults were mended with it. A nested record whose added string was null could be stored as an object, where the string read as empty, and that is now refused.
 An element was taken for changed if a set inside it was in another order, or if it had a number that the newer program had retired. And one of two lookalikes in a list could not be removed even by keeping the very other.
 
+Both halves of this fix were later changed: see [received-record-wipes-newer-fields](received-record-wipes-newer-fields.md) and [read-records-fill-java-heap](read-records-fill-java-heap.md). The costs below are from before that.
+
 **Tests.** In `InheritanceTest`: `twoRecordsThatChangePlacesEachKeepTheirOwnAddedFieldsThoughOneIsZero`, `everyWayToReplaceAValueTellsARecordThatWasReadFromAnEqualOne`,
 `aRecordThatWasReadBeforeThereWasANewerProgramInheritsNothing`, and one for each of the smaller faults. All fail without the fix.
 

@@ -16,5 +16,6 @@ and the older program gives its new objects those fields, empty. A shard can the
 **Tests.** `VersionOrderTest.anOlderProgramStartsWhereANewerDeclaredFirst`, which fails without the fix, and `aDeclarationThatIsNeitherEarlierNorLaterIsRefused`.
 Three tests had expected the very refusal, for a prefix, a narrower number and fewer records. Each now adds something as well, so that it can't be an older version, and expects the same error:
 `TypedObjectsTest.aFieldCanBeAddedButNotReplacedOrDropped`, `OrdinaryTypesTest.aChangeThatWouldDoHarmSaysWhatToWrite` and `ChangedTypesTest.aSealedInterfaceMayGainRecordsButNotLoseThem`.
+[narrowing-later-version-admitted](narrowing-later-version-admitted.md) has since made all three stricter, and renamed two.
 
 **Cost.** A later version that merely drops a last component or one of the first constants, or narrows a number, can't be told from an earlier one. It is admitted, keeps what it can't see, and throws `WrongTypeException` at what it can't read.

@@ -202,6 +202,11 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().map.ancestry().typesEra();
     }
 
+    /** The same for the protocol that the cluster speaks, as last heard. */
+    public int protocol() {
+        return engine().topology().map.protocol();
+    }
+
     /** The same for how many type numbers were in use when the cluster was founded. */
     public int reservedTypes() {
         return engine().topology().map.ancestry().reservedTypes();

@@ -3,8 +3,10 @@ package io.driftwood.embedded;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
@@ -15,10 +17,14 @@ import io.driftwood.client.typed.Retired;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.testing.KnownBug;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -98,19 +104,78 @@ class InheritanceTest {
                             oldMap.put(tx, "k", tx.createInPlaceOf(requireNonNull(oldMap.handle(tx, "k")), value))));
             OldCabin constructed = new OldCabin(new OldFare("Bob"), List.of());
             OldCabin read = old.get(old.allocate(OldCabin.class, constructed));
-            List<OldCabin> values = List.of(constructed, new OldCabin(read.upper, List.of()), read);
-            List<NewCabin> expected = List.of(
-                    new NewCabin(new NewFare("Bob", 500), List.of(), 9),
-                    new NewCabin(BOB, List.of(), 9),
-                    new NewCabin(BOB, List.of(), 0));
+            NewCabin paid = new NewCabin(BOB, List.of(), 0);
+            OldCabin whole = old.get(now.allocate(NewCabin.class, paid).as(OldCabin.class));
+            NewCabin owing = new NewCabin(ANN, List.of(), 9);
+            List<OldCabin> values = List.of(constructed, new OldCabin(whole.upper, List.of()), whole);
+            List<NewCabin> expected =
+                    List.of(new NewCabin(new NewFare("Bob", 500), List.of(), 9), new NewCabin(BOB, List.of(), 9), paid);
             for (Consumer<OldCabin> way : ways) {
                 for (int i = 0; i < values.size(); i++) {
-                    map.put(now, "k", new NewCabin(ANN, List.of(), 9));
+                    map.put(now, "k", owing);
                     way.accept(values.get(i));
                     assertEquals(expected.get(i), map.get(now, "k"));
                 }
+                for (NewCabin replaced : List.of(owing, new NewCabin(ANN, List.of(), 0))) {
+                    map.put(now, "k", replaced);
+                    for (OldCabin lacking : List.of(read, new OldCabin(read.upper, List.of())))
+                        assertTrue(failureOf(() -> way.accept(lacking)) instanceof WrongTypeException);
+                    assertEquals(replaced, map.get(now, "k"));
+                }
             }
         }
+    }
+
+    private static Throwable failureOf(Runnable call) {
+        RuntimeException thrown = assertThrows(RuntimeException.class, call::run);
+        return thrown instanceof CompletionException ? requireNonNull(thrown.getCause()) : thrown;
+    }
+
+    @Test
+    void anOlderProgramsMessageDoesNotWipeAddedFieldsWhicheverDeclaredFirst() {
+        for (boolean isNewerFirst : List.of(false, true)) {
+            try (EmbeddedCluster own = EmbeddedCluster.start()) {
+                Driftwood other = own.connect();
+                if (isNewerFirst) Schema.declare(other, NewFare.class);
+                TypedScope early = Schema.declare(other, OldFare.class).scope();
+                TypedScope late = Schema.declare(other, NewFare.class).in(early.raw());
+                Handle<NewFare> ann = late.allocate(NewFare.class, ANN);
+                var channel = early.raw().openChannel(Place.anywhere(), 1);
+                early.send(channel, new OldFare("Anne"));
+                assertThrows(
+                        WrongTypeException.class,
+                        () -> early.transact(tx -> tx.createInPlaceOf(
+                                ann,
+                                tx.receive(channel, OldFare.class, Duration.ofMinutes(1))
+                                        .orElseThrow())));
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("long-held-record-inherits")
+    void aRecordThatWasReadLongBeforeThereWasANewerProgramInheritsNothing() {
+        @HeapName("Slate")
+        record OldSlate(int seat) {}
+        @HeapName("Slate")
+        record NewSlate(int seat, long owes) {}
+        record Slates(List<OldSlate> all) {}
+
+        TypedScope early = Schema.declare(heap, Slates.class).in(old.raw());
+        Slates many = new Slates(Collections.nCopies(5000, new OldSlate(1)));
+        OldSlate first = early.get(early.allocate(Slates.class, many)).all.get(0);
+        TypedScope late = Schema.declare(heap, NewSlate.class).in(now.raw());
+        Handle<NewSlate> owing = late.allocate(NewSlate.class, new NewSlate(2, 500));
+        assertThrows(WrongTypeException.class, () -> early.transact(tx -> tx.createInPlaceOf(owing, first)));
+    }
+
+    @Test
+    void onceThereIsANewerProgramNoRecordThatWasReadIsForgotten() {
+        Schema.declare(heap, OldFare.class);
+        OldFare bob = new OldFare("Bob");
+        OldCabin read = old.get(old.allocate(OldCabin.class, new OldCabin(bob, Collections.nCopies(5000, bob))));
+        Handle<NewFare> ann = now.allocate(NewFare.class, ANN);
+        assertThrows(WrongTypeException.class, () -> old.transact(tx -> tx.createInPlaceOf(ann, read.upper)));
     }
 
     @Test
@@ -124,8 +189,7 @@ class InheritanceTest {
         OldTab bob = early.get(early.allocate(OldTab.class, new OldTab("Bob")));
         TypedScope late = Schema.declare(heap, NewTab.class).in(now.raw());
         Handle<NewTab> ann = late.allocate(NewTab.class, new NewTab("Ann", 500));
-        Handle<OldTab> made = early.transact(tx -> tx.createInPlaceOf(ann, bob));
-        assertEquals(new NewTab("Bob", 0), late.get(made.as(NewTab.class)));
+        assertThrows(WrongTypeException.class, () -> early.transact(tx -> tx.createInPlaceOf(ann, bob)));
     }
 
     @Test
@@ -141,11 +205,9 @@ class InheritanceTest {
         Handle<NewLink> debt = late.allocate(NewLink.class, new NewLink(fare, 500));
         for (TypedScope early : List.of(schema.in(old.raw()), schema.in(heap.automatic()))) {
             OldLink read = early.get(early.allocate(OldLink.class, new OldLink(fare.as(OldFare.class))));
-            List<Long> owed = Stream.of(read, new OldLink(read.fare))
-                    .map(link -> early.transact(tx -> tx.createInPlaceOf(debt, link)))
-                    .map(made -> late.get(made.as(NewLink.class)).owes)
-                    .toList();
-            assertEquals(List.of(0L, 500L), owed);
+            assertThrows(WrongTypeException.class, () -> early.transact(tx -> tx.createInPlaceOf(debt, read)));
+            Handle<OldLink> made = early.transact(tx -> tx.createInPlaceOf(debt, new OldLink(read.fare)));
+            assertEquals(500, late.get(made.as(NewLink.class)).owes);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The types of an older and a newer program, which differ by each change that changing-types.md lists. */
 interface TwoVersions {
@@ -52,7 +53,18 @@ interface TwoVersions {
 
         @Immutable
         @HeapName("Crate")
-        record Crate(String name, int count, float weight, Old.Mode mode, long berths, Old.Part part, Old.Lane lane) {}
+        record Crate(
+                String name,
+                int count,
+                float weight,
+                Old.Mode mode,
+                long berths,
+                Old.Part part,
+                Old.Lane lane,
+                Old.Gate gate) {}
+
+        @HeapName("Gate")
+        record Gate(int number) {}
 
         @HeapName("Lane")
         record Lane(long number) {}
@@ -71,6 +83,10 @@ interface TwoVersions {
                 Field.of(Old.Item::map),
                 Field.of(Old.Item::state));
     }
+
+    /** A version between the two, which only declares. It makes the heap expect one record where the newer program has several. */
+    @HeapName("Booked")
+    record MiddleBooked(Long day, Old.Part part, String note, Old.Lane lane) {}
 
     interface New {
         @HeapName("Mode")
@@ -103,7 +119,7 @@ interface TwoVersions {
         sealed interface State {}
 
         @HeapName("Booked")
-        record Booked(Long day, Load part, String note) implements New.State {}
+        record Booked(Long day, Load part, String note, Stand lane) implements New.State {}
 
         @HeapName("Sailed")
         record Sailed(long day) implements New.State {}
@@ -137,13 +153,22 @@ interface TwoVersions {
                 Way mode,
                 Load part,
                 Spot lane,
+                New.Gate gate,
                 long owes,
                 String note) {}
+
+        /** An index's key, of which the older program lacks a part. */
+        @HeapName("Gate")
+        record Gate(int number, @Nullable Way way) {}
 
         sealed interface Spot {}
 
         @HeapName("Lane")
-        record Lane(long number) implements Spot {}
+        record Lane(long number) implements Spot, Stand {}
+
+        sealed interface Stand {}
+
+        record Shed(long number) implements Stand {}
 
         record Yard(long number) implements Spot {}
 

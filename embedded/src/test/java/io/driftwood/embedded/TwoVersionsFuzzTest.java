@@ -3,6 +3,7 @@ package io.driftwood.embedded;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.typed.Schema;
 import io.driftwood.testing.Slow;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,6 +37,10 @@ class TwoVersionsFuzzTest {
         try (EmbeddedCluster cluster = EmbeddedCluster.start();
                 Driftwood heap = cluster.connect();
                 ExecutorService threads = Executors.newFixedThreadPool(6)) {
+            if (!isNewerFirst) {
+                Schema.declare(heap, TwoVersions.Old.TYPES.toArray(Class<?>[]::new));
+                Schema.declare(heap, TwoVersions.MiddleBooked.class);
+            }
             List<Callable<Integer>> runs = LongStream.range(0, SEEDS)
                     .<Callable<Integer>>mapToObj(seed -> () -> {
                         try (TwoVersionsRun run =

@@ -212,6 +212,7 @@ final class TwoVersionsRun implements AutoCloseable {
 
         private Record next(@Nullable Object like, @Nullable Stored replaced) {
             Object record = values.record(type, like, false);
+            while (VersionedProgram.hasHalfAKey(record)) record = values.record(type, like, false);
             story.append("\n  stores ").append(record);
             cells.put(cell, model.newObject(record, type, replaced));
             // An index keeps the type of keys that it was built with.

@@ -148,7 +148,11 @@ final class VersionModel {
         String name = Declaration.nameOf(record.getClass());
         Stored old = replaced != null && replaced.type.equals(name) ? replaced : new Stored(name, Map.of());
         if (old != replaced) refuseToLose(replaced, type);
-        old = readFrom.getOrDefault(record, old);
+        Stored source = readFrom.get(record);
+        if (source != null) {
+            refuseToWipe(old, source, type);
+            old = source;
+        }
         Map<String, @Nullable Object> components = unknownIn(old, record.getClass());
         if (!readsAs(old, type, record)) components.remove(TwoVersions.RETIRED);
         for (RecordComponent part : record.getClass().getRecordComponents()) {
@@ -178,6 +182,44 @@ final class VersionModel {
         return stored;
     }
 
+    /** What was read must have its own value for all the newer data that it replaces. */
+    private void refuseToWipe(@Nullable Object replaced, @Nullable Object read, Type type) {
+        if (replaced == null || read == null || replaced.equals(read)) return;
+        if (rawOf(type) == Optional.class) refuseToWipe(replaced, read, contentOf(type));
+        else if (replaced instanceof Stored old && read instanceof Stored own) refuseToWipeRecord(old, own, type);
+        else if (type == float.class) mayRefuse |= readsAs(replaced, type, view(read, type));
+        else if (read instanceof List || read instanceof Map) {
+            Object value = view(read, type);
+            noteRead(value, read, true, (record, isNested) -> {});
+            write(value, type, replaced);
+        }
+    }
+
+    private void refuseToWipeRecord(Stored replaced, Stored read, Type type) {
+        if (!replaced.type.equals(read.type)) {
+            refuseToLose(replaced, type);
+            return;
+        }
+        Class<?> known = recordOf(rawOf(type), read).orElseThrow();
+        Set<String> own = unknownIn(read, known).keySet();
+        own.remove(TwoVersions.RETIRED);
+        unknownIn(replaced, known).forEach((name, value) -> {
+            if (name.equals(TwoVersions.RETIRED)) return;
+            Object given = read.components.get(name);
+            // An object's empty field may be one that nobody has set, or one that came when a later one was set.
+            mayRefuse |= isEmpty(given) && !(own.contains(name) && Objects.equals(given, value));
+            if (own.isEmpty() && !isEmpty(value)) expectRefusal();
+        });
+        for (RecordComponent part : known.getRecordComponents()) {
+            String name = Declaration.nameOf(part);
+            refuseToWipe(replaced.components.get(name), read.components.get(name), part.getGenericType());
+        }
+    }
+
+    private static boolean isEmpty(@Nullable Object value) {
+        return Arrays.asList(null, 0L, "", List.of()).contains(value);
+    }
+
     private void refuseToLose(@Nullable Object stored, Type type) {
         if (type == float.class && stored instanceof Double number) mayRefuse |= (double) number.floatValue() != number;
         if (!(stored instanceof Stored record)) return;
@@ -189,7 +231,7 @@ final class VersionModel {
         unknownIn(record, known).forEach((name, value) -> {
             if (name.equals(TwoVersions.RETIRED)) return;
             mayRefuse = true;
-            if (!Arrays.asList(null, 0L, "", List.of()).contains(value)) expectRefusal();
+            if (!isEmpty(value)) expectRefusal();
         });
         for (RecordComponent part : known.getRecordComponents())
             refuseToLose(record.components.get(Declaration.nameOf(part)), part.getGenericType());

@@ -179,4 +179,59 @@ class VersionOrderTest {
             assertThrows(DeclarationException.class, () -> HeapMap.open(older, "monday", String.class, Old.Deck.class));
         }
     }
+
+    @Test
+    void aVersionThatHasMoreOfANestedRecordCannotNarrowItsHolder(Driftwood heap) {
+        @HeapName("Payer")
+        record Payer(int number) {}
+        @HeapName("Payer")
+        record LongerPayer(int number, String mail) {}
+        @HeapName("Payer")
+        record WiderPayer(long number) {}
+        @HeapName("Bill")
+        record First(Payer payer, double total) {}
+        @HeapName("Bill")
+        record Earlier(Payer payer, float total) {}
+        @HeapName("Bill")
+        record NarrowsAndAdds(LongerPayer payer, float total) {}
+        @HeapName("Bill")
+        record NarrowsAndWidens(WiderPayer payer, float total) {}
+
+        Schema.declare(heap, First.class);
+        assertThrows(DeclarationException.class, () -> Schema.declare(heap, NarrowsAndAdds.class));
+        assertThrows(DeclarationException.class, () -> Schema.declare(heap, NarrowsAndWidens.class));
+        Schema.declare(heap, LongerPayer.class);
+        assertThrows(DeclarationException.class, () -> Schema.declare(heap, NarrowsAndAdds.class));
+        Schema.declare(heap, Earlier.class);
+    }
+
+    @HeapName("Stop")
+    record FirstStop(String port) {}
+
+    @HeapName("Trip")
+    record FirstTrip(List<FirstStop> stops) {
+        static final Field<FirstTrip, List<FirstStop>> STOPS = Field.of(FirstTrip::stops);
+    }
+
+    @Test
+    void aProgramThatLacksTheComponentKeepsWhichOfTheSeveralItIs(Driftwood heap) {
+        @HeapName("Stop")
+        record SecondStop(String port, Old.Dry cargo) {}
+        @HeapName("Stop")
+        record ThirdStop(String port, New.Cargo cargo) {}
+        @HeapName("Trip")
+        record ThirdTrip(List<ThirdStop> stops) {}
+
+        Schema first = Schema.declare(heap, FirstTrip.class);
+        Schema.declare(heap, SecondStop.class);
+        try (TypedScope old = first.scope();
+                TypedScope now = Schema.declare(heap, ThirdTrip.class).scope()) {
+            ThirdTrip trip = new ThirdTrip(List.of(new ThirdStop("Hull", new New.Reefer(7))));
+            Handle<FirstTrip> stored = now.allocate(ThirdTrip.class, trip).as(FirstTrip.class);
+            Handle<FirstTrip> copy = old.allocate(FirstTrip.class, Schema.copyOf(FirstTrip.class, old.get(stored)));
+            old.set(stored, FirstTrip.STOPS, old.get(stored).stops);
+            assertEquals(trip, now.get(copy.as(ThirdTrip.class)));
+            assertEquals(trip, now.get(stored.as(ThirdTrip.class)));
+        }
+    }
 }

@@ -41,7 +41,10 @@ final class VersionedProgram implements AutoCloseable {
             search("count", Long.class, New.Crate::count),
             search("weight", Double.class, New.Crate::weight),
             search("mode", New.Way.class, New.Crate::mode),
-            search("note", String.class, New.Crate::note));
+            search("note", String.class, New.Crate::note),
+            new Search<>(
+                    search("gate", New.Gate.class, New.Crate::gate).index(),
+                    crate -> hasHalfAKey(crate) ? null : ((New.Crate) crate).gate()));
 
     final List<Class<?>> types;
     final List<Field<?, ?>> fields;
@@ -55,6 +58,12 @@ final class VersionedProgram implements AutoCloseable {
 
     private static <V, I> Search<I> search(String name, Class<I> keyType, Index.Key<V, @Nullable I> key) {
         return new Search<>((Index<Object, I>) Index.of(name, keyType, key), value -> key.apply((V) value));
+    }
+
+    static boolean hasHalfAKey(Object value) {
+        return value instanceof New.Crate crate
+                && crate.gate() != null
+                && crate.gate().way() == null;
     }
 
     VersionedProgram(Driftwood heap, Scope raw, String name, boolean isNewer, boolean hasLambda) {

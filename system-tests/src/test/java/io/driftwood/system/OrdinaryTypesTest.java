@@ -280,15 +280,32 @@ class OrdinaryTypesTest extends SmallCluster {
         @HeapName("Crane")
         record First(long reach, int lift, String name) {}
         @HeapName("Crane")
-        record Narrowed(int reach, int lift, String name, long age) {}
+        record Narrowed(int reach, int lift, String name) {}
+        @HeapName("Crane")
+        record NarrowedAndLonger(int reach, int lift, String name, long age) {}
+        @HeapName("Hook")
+        enum Hook {
+            SINGLE
+        }
+        @HeapName("Hook")
+        enum LaterHook {
+            SINGLE,
+            DOUBLE
+        }
         @HeapName("Crane")
         record Renamed(long radius, int lift, String name) {}
         @HeapName("Crane")
         record Dropped(long reach, String name) {}
-        Schema.declare(heap, First.class);
+        Schema.declare(heap, First.class, Hook.class);
         Class<DeclarationException> refusal = DeclarationException.class;
         assertSays(
-                refusal, "'long reach' in the heap, but 'int reach' here", () -> Schema.declare(heap, Narrowed.class));
+                refusal,
+                "'long reach' in the heap, but 'int reach' here",
+                () -> Schema.declare(heap, Narrowed.class, LaterHook.class));
+        assertSays(
+                refusal,
+                "'long reach' in the heap, but 'int reach' here",
+                () -> Schema.declare(heap, NarrowedAndLonger.class));
         assertSays(refusal, "@HeapName(\"reach\")", () -> Schema.declare(heap, Renamed.class));
         assertSays(refusal, "@Retired(position = 2, field = \"int lift\")", () -> Schema.declare(heap, Dropped.class));
     }

@@ -58,7 +58,10 @@ class TypedObjectsTest extends SmallCluster {
     record RivalPort(String name, long berths, double depth) {}
 
     @HeapName("Port")
-    record ShortPort(String name, long cranes) {}
+    record ShortPort(String name) {}
+
+    @HeapName("Port")
+    record PortWithoutBerths(String name, long cranes) {}
 
     sealed interface Signal {}
 
@@ -102,7 +105,7 @@ class TypedObjectsTest extends SmallCluster {
     }
 
     @Test
-    void aFieldCanBeAddedButNotReplacedOrDropped() {
+    void aLaterVersionCanAddAFieldButNotReplaceOrDropOne() {
         try (TypedScope first = Schema.declare(heap, FirstPort.class).scope();
                 TypedScope later = Schema.declare(other, LaterPort.class).scope()) {
             Handle<FirstPort> old = first.allocate(FirstPort.class, new FirstPort("Hull", 4));
@@ -117,7 +120,14 @@ class TypedObjectsTest extends SmallCluster {
         assertSays(
                 "field 3 is 'long cranes' in the heap, but 'double depth' here",
                 () -> Schema.declare(heap, RivalPort.class));
-        assertSays("'long berths' is missing", () -> Schema.declare(heap, ShortPort.class));
+        assertSays("'long berths' is missing", () -> Schema.declare(heap, PortWithoutBerths.class));
+
+        @HeapName("Pilot")
+        record Pilot(String name) {}
+        @HeapName("Pilot")
+        record LaterPilot(String name, long age) {}
+        Schema.declare(heap, Pilot.class);
+        assertSays("'long berths' is missing", () -> Schema.declare(heap, ShortPort.class, LaterPilot.class));
     }
 
     @Test

@@ -4,7 +4,9 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,39 @@ import org.jspecify.annotations.Nullable;
  */
 record AddedFields(int type, List<@Nullable Ref> refs, List<Long> longs, List<byte[]> bytes) {
     /** How many fields of each row the record has. */
-    record Known(int refCount, int longCount, int bytesCount) {}
+    record Known(int refCount, int longCount, int bytesCount) {
+        static Known in(View object) {
+            return new Known(object.refCount(), object.longCount(), object.bytesCount());
+        }
+
+        boolean isExceededBy(View object) {
+            return object.refCount() > refCount || object.longCount() > longCount || object.bytesCount() > bytesCount;
+        }
+
+        int count(Row row) {
+            return switch (row) {
+                case REFS -> refCount;
+                case LONGS -> longCount;
+                case BYTES -> bytesCount;
+            };
+        }
+    }
+
+    enum Row {
+        REFS,
+        LONGS,
+        BYTES
+    }
+
+    /** Those that are not empty, counted from the first that was added. */
+    BitSet inUse(Row row) {
+        IntStream used = switch (row) {
+            case REFS -> IntStream.range(0, refs.size()).filter(i -> refs.get(i) != null);
+            case LONGS -> IntStream.range(0, longs.size()).filter(i -> longs.get(i) != 0);
+            case BYTES -> IntStream.range(0, bytes.size()).filter(i -> bytes.get(i).length > 0);
+        };
+        return used.collect(BitSet::new, BitSet::set, BitSet::or);
+    }
 
     static AddedFields of(View object, Known known) {
         AddedFields added = new AddedFields(object.type(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());

@@ -6,16 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The plain value of a nested record that is being written. It knows its record, since one that was read inherits nothing. */
 final class Flattened extends AbstractList<@Nullable Object> {
+    private final ReadRecords read;
     private final Object record;
     private final List<?> components;
 
-    Flattened(Object record, List<?> components) {
+    Flattened(ReadRecords read, Object record, List<?> components) {
+        this.read = read;
         this.record = record;
         this.components = components;
     }
 
     boolean wasRead() {
-        return ReadRecords.has(record);
+        return read.has(record);
     }
 
     /** Whether a plain value is, or holds, a record that was read. */
@@ -25,7 +27,7 @@ final class Flattened extends AbstractList<@Nullable Object> {
     }
 
     Flattened with(List<?> others) {
-        return new Flattened(record, others);
+        return new Flattened(read, record, others);
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class Floats {
     /** The components of a type, and of those that it leads to, in which this program has floats. */
     public static SortedSet<String> in(Class<?> type) {
         Set<Class<?>> closure = new HashSet<>();
-        Schema.gather(type, closure);
+        RecordShape.gather(type, closure);
         SortedSet<String> names = new TreeSet<>();
         for (Class<?> each : closure) {
             if (!each.isRecord()) continue;

@@ -180,6 +180,7 @@ final class PlainValues {
         if (!(plain instanceof List<?> list)) return plain;
         List<@Nullable Object> copy = new ArrayList<>(list.size());
         for (Object element : list) copy.add(copyOf(element));
+        if (list instanceof OtherRecord) return new OtherRecord(copy);
         return list instanceof Flattened record ? record.with(copy) : copy;
     }
 }

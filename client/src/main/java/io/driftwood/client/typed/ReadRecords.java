@@ -12,21 +12,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a record that was read from one that the program constructed, since only the second inherits from a value that it replaces.
+ * Tells a record of one class that was read from one that the program constructed, since only the second inherits from a value that it
+ * replaces.
  *
- * <p>Every record that is read is here, weakly. It will not do to keep only those of a type that has grown: a newer program may come
- * between the reading and the write. Most records are never asked about, so they go into the table only when one is.
- *
- * <p>Each weak reference lengthens a pause of the JVM. So an object of only numbers and handles is remembered by its first handle instead.
+ * <p>That takes a weak reference, which can be larger than the record, and lengthens a pause of the JVM. So only the latest are kept
+ * until there is a sign of a newer version, and all from then on. The latest are needed because a newer program may come between a
+ * reading and the write. An object of only numbers and handles is remembered by its first handle instead.
  */
 final class ReadRecords {
-    /** Several, so that threads seldom share one. Each is guarded by itself. */
-    private static final List<Queue<WeakReference<Object>>> LATEST = Stream.<Queue<WeakReference<Object>>>generate(
-                    ArrayDeque::new)
-            .limit(16)
-            .toList();
-
-    private static final WeakTable<Boolean> EARLIER = new WeakTable<>();
+    /** A record is remembered at least until so many others have been read. */
+    private static final int MIN_REMEMBERED = 4096;
 
     /** Of a record that is too small to matter if its handle outlives it. It is no accessor, since that may be the application's code. */
     private static final ClassValue<Optional<Field>> FIRST_HANDLE = new ClassValue<>() {
@@ -42,10 +37,39 @@ final class ReadRecords {
         }
     };
 
-    private ReadRecords() {}
+    /** Several, so that threads seldom share one. Each is guarded by itself. */
+    private final List<Queue<WeakReference<Object>>> queues = Stream.<Queue<WeakReference<Object>>>generate(
+                    ArrayDeque::new)
+            .limit(8)
+            .toList();
+
+    private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
+
+    // Most records are never asked about, so they go into a table only when one is. Guarded by this.
+    private WeakTable<Boolean> table = new WeakTable<>();
+    private WeakTable<Boolean> formerTable = new WeakTable<>();
+    private long putInTable;
+
+    private volatile boolean keepsAll;
+
+    /** Some program has more of this record than this one. */
+    void keepAll() {
+        if (!keepsAll) keepsAll = true;
+    }
+
+    /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
+    void addLonger(Object record, AddedFields.Known fields) {
+        keepAll();
+        longerObjects.sweep();
+        longerObjects.put(record, fields);
+    }
+
+    AddedFields.@Nullable Known fieldsIfLonger(Object record) {
+        return longerObjects.get(record);
+    }
 
     /** Not for a nested record. Its {@link Origin} has the very same handles, and must not lead to it. */
-    static void addObject(Object record) {
+    void addObject(Object record) {
         Ref handle = firstHandleOf(record);
         if (handle == null || !handle.tieTo(record)) add(record);
     }
@@ -60,29 +84,41 @@ final class ReadRecords {
         }
     }
 
-    static void add(Object record) {
+    void add(Object record) {
         Queue<WeakReference<Object>> latest =
-                LATEST.get(Math.floorMod(System.identityHashCode(Thread.currentThread()), LATEST.size()));
+                queues.get(Math.floorMod(System.identityHashCode(Thread.currentThread()), queues.size()));
         synchronized (latest) {
+            while (!latest.isEmpty() && latest.element().refersTo(null)) latest.remove();
             // The first that is still alive goes to the back, so that it does not shield those behind it.
-            WeakReference<Object> oldest = latest.poll();
-            while (oldest != null && oldest.refersTo(null)) oldest = latest.poll();
-            if (oldest != null) latest.add(oldest);
+            if (keepsAll && !latest.isEmpty()) latest.add(latest.remove());
+            else if (latest.size() >= MIN_REMEMBERED) latest.remove();
             latest.add(new WeakReference<>(record));
         }
     }
 
-    static boolean has(Object record) {
+    void addCopy(Object original, Object copy) {
+        AddedFields.Known fields = fieldsIfLonger(original);
+        if (fields != null) addLonger(copy, fields);
+        else if (has(original)) add(copy);
+    }
+
+    synchronized boolean has(Object record) {
         Ref handle = firstHandleOf(record);
-        if (handle != null && handle.isTiedTo(record)) return true;
-        for (Queue<WeakReference<Object>> latest : LATEST) {
+        if ((handle != null && handle.isTiedTo(record)) || fieldsIfLonger(record) != null) return true;
+        if (!keepsAll && putInTable >= MIN_REMEMBERED) {
+            formerTable = table;
+            table = new WeakTable<>();
+            putInTable = 0;
+        }
+        for (Queue<WeakReference<Object>> latest : queues) {
             synchronized (latest) {
+                putInTable += latest.size();
                 while (!latest.isEmpty()) {
                     Object alive = latest.remove().get();
-                    if (alive != null) EARLIER.put(alive, true);
+                    if (alive != null) table.put(alive, true);
                 }
             }
         }
-        return EARLIER.get(record) != null;
+        return table.get(record) != null || formerTable.get(record) != null;
     }
 }

@@ -11,6 +11,7 @@ import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -47,6 +48,7 @@ final class RecordLayout {
     /** A new object's fields. Programs count on it to have all those of its type's first declaration, which may be a newer one. */
     private final AddedFields.Known made;
 
+    private final List<Component> originalPlaces;
     private final IntFunction<StoredForms.Conversion> forms;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
@@ -79,7 +81,8 @@ final class RecordLayout {
                 .toArray();
         mergedSlots = slots.stream().filter(Slot::isMerged).toList();
         known = countsOf(places);
-        made = originalFields.size() > places.size() ? countsOf(Component.layOut(originalFields)) : known;
+        originalPlaces = Component.layOut(originalFields);
+        made = originalPlaces.size() > places.size() ? countsOf(originalPlaces) : known;
         try {
             decoder = buildDecoder();
             encoder = buildEncoder();
@@ -160,13 +163,13 @@ final class RecordLayout {
         } catch (Throwable e) {
             throw RecordShape.unchecked(e);
         }
-        ReadRecords.addObject(record);
+        if (made.isExceededBy(view)) shape.read.addLonger(record, AddedFields.Known.in(view));
+        else shape.read.addObject(record);
         shape.origins.sweep();
         boolean hasAdded = hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
-            shape.origins.remember(
-                    record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
+            shape.remember(record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
         }
         return record;
     }
@@ -197,6 +200,32 @@ final class RecordLayout {
         return fill(AddedFields.of(old, known).draft(known), value, null);
     }
 
+    /**
+     * Whether a record that was read has a value of its own for each added field that is in use in the object. An empty one does not
+     * count if this version gives it to every object, since then nobody may have meant it.
+     */
+    boolean coversAddedFields(Object value, View old) {
+        Origin origin = shape.origins.of(value);
+        AddedFields own = origin == null ? null : origin.added();
+        AddedFields.Known had = shape.read.fieldsIfLonger(value);
+        AddedFields replaced = AddedFields.of(old, known);
+        for (AddedFields.Row row : AddedFields.Row.values()) {
+            BitSet lost = replaced.inUse(row);
+            if (own != null) lost.andNot(own.inUse(row));
+            if (had != null && had.count(row) > made.count(row))
+                lost.clear(made.count(row) - known.count(row), had.count(row) - known.count(row));
+            if (!lost.stream().allMatch(at -> row == AddedFields.Row.REFS && goesWithBytes(known.refCount() + at)))
+                return false;
+        }
+        return true;
+    }
+
+    /** Whether it has only the handles of a value, whose bytes tell if there is one. */
+    private boolean goesWithBytes(int refField) {
+        return originalPlaces.stream()
+                .anyMatch(place -> place.refField() == refField && place.bytesField() != Component.NONE);
+    }
+
     /** See {@link Schema#copyOf}. */
     Object copyOf(Object value) {
         if (!mayChangeInPlace) return value;
@@ -211,7 +240,7 @@ final class RecordLayout {
         }
         Origin origin = shape.origins.of(value);
         if (origin != null) shape.origins.remember(copy, origin);
-        if (ReadRecords.has(value)) ReadRecords.add(copy);
+        shape.read.addCopy(value, copy);
         return copy;
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a record class declares: every component that it has ever had, in order, and the way to take one apart and make one. */
@@ -37,6 +38,7 @@ final class RecordShape {
     final List<Integer> retiredPositions = new ArrayList<>();
     final MethodHandle constructor;
     final Origins origins = new Origins();
+    final ReadRecords read = new ReadRecords();
 
     private final Class<?> type;
     private final boolean mayReadRounded;
@@ -102,6 +104,15 @@ final class RecordShape {
 
     static RecordShape of(Class<?> type) {
         return OF_CLASS.get(type);
+    }
+
+    /** Adds the type, and all that it holds or points to. */
+    static void gather(Class<?> type, Set<Class<?>> closure) {
+        if (type == Object.class || !closure.add(type) || type.isEnum()) return;
+        if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
+        else
+            for (Member member : of(type).members)
+                for (Class<?> next : member.type().leadsTo()) gather(next, closure);
     }
 
     static String nameOf(Class<?> type) {
@@ -171,10 +182,10 @@ final class RecordShape {
             }
         }
         Origin origin = origins.of(record);
-        if (origin == null) return new Flattened(record, Arrays.asList(plain));
+        if (origin == null) return new Flattened(read, record, Arrays.asList(plain));
         origin.checkFitsNested();
         return new Flattened(
-                record, new Structure.Components(type).over(origin.components(), Arrays.asList(plain), true));
+                read, record, new Structure.Components(type).over(origin.components(), Arrays.asList(plain), true));
     }
 
     /** An older program wrote fewer components, and a later one may have written more. */
@@ -185,13 +196,18 @@ final class RecordShape {
         Object record = construct(plain);
         // The copy of a record that the program constructed is as new as that is.
         if (plain instanceof Flattened copied && !copied.wasRead()) return record;
-        ReadRecords.add(record);
+        read.add(record);
         origins.sweep();
         if (plain.size() > declarations.size()
                 || hasRetiredValues(plain)
                 || (mayHaveMoreInside(stamp) && new Structure.Components(type).hasMore(plain, Structure.Nulls.COUNT)))
-            origins.remember(record, new Origin(type, plain, null, null));
+            remember(record, new Origin(type, plain, null, null));
         return record;
+    }
+
+    void remember(Object record, Origin origin) {
+        read.keepAll();
+        origins.remember(record, origin);
     }
 
     boolean hasRetiredValues(List<?> plain) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>An object that takes another's place gets the other's fields beyond those that its record has, unless that record was read.
+ *       Then it must have its own.
  *   <li>A field that can hold more than this program sees is merged with what it held, by the rules of its {@link Structure}.
  *   <li>That needs the old value, whose reading the commit validates. To set a field never blocks. So if the attempt has yet to read the
  *       object, the write keeps its place, and gets its merged value when that has come. Reads of the object wait for it.
@@ -108,7 +109,7 @@ final class Rewrites implements Deferred {
         }
     }
 
-    /** The fields of an object that is to take another's place, or null at once if it inherits nothing. */
+    /** The fields of an object that is to take another's place, or null if it inherits nothing. */
     CompletableFuture<@Nullable Draft> replacing(View old, RecordLayout layout, Object value) {
         RecordLayout oldLayout = layouts.apply(old);
         boolean isRecord = old.type() >= TypeRegistry.FIRST_NUMBER;
@@ -117,7 +118,8 @@ final class Rewrites implements Deferred {
         if (!isOf(oldLayout, layout.type))
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
-        if (ReadRecords.has(value)) return completedFuture(null);
+        layout.shape.read.keepAll();
+        if (layout.shape.read.has(value)) return checkCovers(old, layout, value);
 
         Draft draft = layout.draftOver(old, value);
         CompletableFuture<@Nullable Draft> merged = completedFuture(draft);
@@ -130,6 +132,20 @@ final class Rewrites implements Deferred {
             });
         }
         return merged;
+    }
+
+    private CompletableFuture<@Nullable Draft> checkCovers(View old, RecordLayout layout, Object read) {
+        if (!layout.coversAddedFields(read, old)) throw Structure.wasReadWithLess(layout.type);
+        CompletableFuture<@Nullable Draft> checked = completedFuture(null);
+        for (Slot slot : layout.mergedSlots) {
+            Object written = layout.plainOf(slot, read);
+            checked = checked.<@Nullable Object, @Nullable Draft>thenCombine(storedIn(old, slot), (none, stored) -> {
+                if (Structure.hasInherited(slot.merge(stored, written), written))
+                    throw Structure.wasReadWithLess(layout.type);
+                return none;
+            });
+        }
+        return checked;
     }
 
     /** A record's fields, as writes of a transaction. */

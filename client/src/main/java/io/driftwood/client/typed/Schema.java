@@ -62,7 +62,7 @@ public final class Schema {
      */
     public static Schema declareAfterRecovery(Driftwood heap, int recoveries, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
-        for (Class<?> type : types) gather(type, closure);
+        for (Class<?> type : types) RecordShape.gather(type, closure);
         List<RecordLayout> declared =
                 closure.stream().filter(Class::isRecord).map(RecordLayout::of).toList();
         List<Class<?>> enums = closure.stream()
@@ -75,14 +75,6 @@ public final class Schema {
         }
         return new Schema(
                 heap, new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
-    }
-
-    static void gather(Class<?> type, Set<Class<?>> closure) {
-        if (type == Object.class || !closure.add(type) || type.isEnum()) return;
-        if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
-        else
-            for (RecordShape.Member member : RecordShape.of(type).members)
-                for (Class<?> next : member.type().leadsTo()) gather(next, closure);
     }
 
     public Driftwood heap() {

@@ -9,9 +9,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
- *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. It inherits nothing.
+ *   <li>A record that was read has just what it was read with, from its {@link Origin} if it has one. If it lacks something that it would
+ *       inherit, the write is refused: it may be another thing that is being moved here, or news of the same one.
  *   <li>What is removed, or set to null, goes whole, since that is what the writer asked for.
  *   <li>Where it cannot be told whether something was removed or rewritten, and more was stored in it, the write is refused.
  * </ol>
@@ -82,6 +85,20 @@ sealed interface Structure {
     static WrongTypeException wouldLose(String what) {
         return new WrongTypeException(what + ", and this write would lose that. Upgrade this program, or remove the"
                 + " value first if it is meant to go");
+    }
+
+    static WrongTypeException wasReadWithLess(Class<?> type) {
+        return new WrongTypeException(
+                "this " + type.getSimpleName() + " was read without some newer data that the value it"
+                        + " replaces has. To keep that, store a new record. If it is meant to go, remove the value first");
+    }
+
+    /** Whether a merge has given the written value anything but nulls. */
+    static boolean hasInherited(@Nullable Object merged, @Nullable Object written) {
+        if (merged == written) return false;
+        if (!(merged instanceof List<?> all && written instanceof List<?> own)) return !Objects.equals(merged, written);
+        return IntStream.range(0, all.size())
+                .anyMatch(at -> hasInherited(all.get(at), at < own.size() ? own.get(at) : null));
     }
 
     /** A value that a program reads whole or not at all. */
@@ -166,7 +183,11 @@ sealed interface Structure {
         public Object mergeWithMore(Object stored, Object written) {
             if (stored instanceof OtherRecord other)
                 throw wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
-            if (written instanceof Flattened record && record.wasRead()) return written;
+            RecordShape.of(type).read.keepAll();
+            if (written instanceof Flattened record && record.wasRead()) {
+                if (hasInherited(over((List<?>) stored, record, false), record)) throw wasReadWithLess(type);
+                return written;
+            }
             boolean keepsRetired = RecordShape.of(type).hasRetiredValues((List<?>) stored)
                     && look(stored, Sight.KNOWN).equals(look(written, Sight.KNOWN));
             return over((List<?>) stored, (List<?>) written, keepsRetired);
@@ -181,7 +202,7 @@ sealed interface Structure {
             }
             for (int at : shape.retiredPositions)
                 if (keepsRetired && at < stored.size()) merged.set(at, stored.get(at));
-            merged.addAll(unknownIn(stored));
+            merged.addAll(stored.subList(Math.min(merged.size(), stored.size()), stored.size()));
             return merged;
         }
     }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Which number each of a schema's records has, by one reading of the registry. It never changes. */
@@ -25,7 +26,7 @@ final class TypeNumbers {
     /** The lines that lack only some fields at the end of one of these records. */
     private final BitSet shortLines = new BitSet();
 
-    TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
+    TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries, IntSupplier protocol) {
         this.entries = entries;
 
         numberOfLayout = new int
@@ -38,7 +39,7 @@ final class TypeNumbers {
         for (RecordLayout own : declared)
             fields.put(own.type, spelling.of(TypeRegistry.Entry.of(own)).fields());
         boolean isRespelled = declared.stream().anyMatch(own -> !own.shape.declarations.equals(fields.get(own.type)));
-        StoredForms forms = new StoredForms(fields);
+        StoredForms forms = new StoredForms(fields, protocol);
         for (RecordLayout own : declared) {
             TypeRegistry.Entry record = spelling.of(TypeRegistry.Entry.of(own));
             int[] lines = TypeLines.linesOf(entries, record.name());
@@ -52,6 +53,7 @@ final class TypeNumbers {
             numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + toWrite;
             hasSeveralLines[layout.index] = lines.length > 1;
             for (int line : lines) {
+                if (entries.get(line).fields().size() > record.fields().size()) own.shape.read.keepAll();
                 if (entries.get(line).lists(record)) layouts[line] = layout;
                 else if (entries.get(line).agreesWith(record)) shortLines.set(line);
             }

@@ -18,7 +18,9 @@ import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -147,17 +149,21 @@ final class TypeRegistry {
         Entry reconcileConstants(List<String> declared) {
             List<String> added =
                     declared.stream().filter(each -> !fields.contains(each)).toList();
-            for (String needed : added.isEmpty() ? olderThanAnyOf(declared) : constants(fields.size())) {
-                if (!declared.contains(needed))
-                    throw conflict("its alternative " + needed
-                            + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
-                            + "\")");
-            }
+            checkHasAll(declared, added.isEmpty() ? olderThanAnyOf(declared) : constants(fields.size()));
             if (added.isEmpty()) return this;
             List<String> all = new ArrayList<>(fields);
             all.add(NEXT_VERSION);
             all.addAll(added);
             return new Entry(name, false, original, all);
+        }
+
+        void checkHasAll(List<String> declared, List<String> constants) {
+            for (String needed : constants) {
+                if (!declared.contains(needed))
+                    throw conflict("its alternative " + needed
+                            + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
+                            + "\")");
+            }
         }
 
         /** What even an older program must have: the first constants, and all that came in a version before one of its own. */
@@ -213,19 +219,28 @@ final class TypeRegistry {
             Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
         int era = heap.typesEra();
         return change(heap, entries -> {
+            List<Entry> before = List.copyOf(entries);
             TypeLines lines = new TypeLines(entries, era, recoveries == era ? era : 0);
-            List<Entry> withOwnEnums = new ArrayList<>(entries);
+            Map<Class<?>, Entry> own = new LinkedHashMap<>();
             for (Class<?> type : enums)
-                withOwnEnums.add(
+                own.put(
+                        type,
                         new Entry(Entry.ENUM + RecordShape.nameOf(type), false, 0, ValueTypes.alternativesOf(type)));
+            List<Entry> withOwnEnums = new ArrayList<>(entries);
+            withOwnEnums.addAll(own.values());
             Spelling spelling = new Spelling(withOwnEnums);
-            for (RecordLayout layout : layouts) lines.declareRecord(spelling.of(Entry.of(layout)));
+            for (RecordLayout layout : layouts) {
+                Entry record = spelling.of(Entry.of(layout));
+                own.put(layout.type, record);
+                lines.declareRecord(record);
+            }
             for (Class<?> type : enums) {
                 List<String> alternatives = ValueTypes.alternativesOf(type);
                 if (!type.isEnum()) lines.checkMayGainRecords(RecordShape.nameOf(type), alternatives);
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), alternatives);
             }
             lines.checkNewNames();
+            new VersionOrder(before, own).check();
         });
     }
 
