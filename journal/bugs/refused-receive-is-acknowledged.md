@@ -12,6 +12,6 @@
 
 The same mistake was in `receiveAsync`. A stage that was chained to it counted as taking the message, even if that stage had been cancelled or timed out, and so never ran. Such a body now fails like any other that leaves a receive open.
 
-**Tests.** `UnseenMessagesTest.aTransactionDoesNotAcknowledgeAMessageWhoseStageHadTimedOut`, `JobsTest.aBodyThatOnlyCatchesTheExceptionLeavesTheMessage` and `JobsTest.aReceiveThatIsRefusedHalfWayIsNeitherAcknowledgedNorOvertaken`.
+**Tests.** `UnseenMessagesTest.aTransactionDoesNotAcknowledgeAMessageWhoseStageHadTimedOut`, `JobsTest.aBodyThatOnlyCatchesTheExceptionGoesOnAndLeavesTheMessage` and `JobsTest.aReceiveThatIsRefusedHalfWayIsNeitherAcknowledgedNorOvertaken`.
 
 **Cost.** A body that caught `UnreadableMessageException` in order to drop the message must now call `taken()`.

@@ -6,9 +6,10 @@ import io.driftwood.client.internal.common.CallFailure;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** T2: the message of a plain receive, until its caller takes it or the loop gives it back. Whichever comes first is final. */
+/** T2: a message that no commit is to acknowledge, until its caller takes it or the loop gives it back. Whichever comes first is final. */
 final class Receipt implements HeldMessages.Recipient {
-    private static final long MIN_ASIDE_NS = TimeUnit.SECONDS.toNanos(5);
+    /** By attempt. If they all came back as soon, enough of them would leave a consumer no time for any other. */
+    private static final long[] MIN_ASIDE_SECONDS = {5, 60, 600};
 
     private final HandleOwner scope;
     private final Engine engine;
@@ -48,21 +49,29 @@ final class Receipt implements HeldMessages.Recipient {
      * can take it. That outlasts the scope, which Java closes before it runs the catch of a try-with-resources.
      */
     DriftwoodException setAside(@Nullable Throwable cause, long timeoutNs) {
-        HandleOwner aside = HandleOwner.scoped(engine);
-        engine.post(() -> engine.program.heldMessages().pass(leased, aside.rootSet));
-        // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
-        if (scope.isClosed()) {
-            aside.close();
-            return CallFuture.exception(HandleOwner.CLOSED);
-        }
-        engine.afterUnrefused(Math.max(MIN_ASIDE_NS, timeoutNs)).whenDone((none, stopped) -> {
-            if (!endAndTellIfReceived(HandleOwner.CLOSED)) aside.close();
-        });
+        int attempt = Math.min(leased.acknowledgement().attempt(), MIN_ASIDE_SECONDS.length);
+        long minNs = TimeUnit.SECONDS.toNanos(MIN_ASIDE_SECONDS[Math.max(1, attempt) - 1]);
+        HandleOwner aside = keepFor(Math.max(minNs, timeoutNs));
+        if (aside.isClosed()) return CallFuture.exception(HandleOwner.CLOSED);
         ResultHandles handles = new ResultHandles(scope);
         handles.add(aside);
         return new UnreadableMessageException(new Message(aside, leased), cause, () -> {
             if (take() != null) throw UnreadableMessageException.takenTooLate();
             handles.handOver();
         });
+    }
+
+    /** Returns the lease's new owner, which is closed if the scope has closed too soon. */
+    HandleOwner keepFor(long asideNs) {
+        HandleOwner aside = HandleOwner.scoped(engine);
+        engine.post(() -> engine.program.heldMessages().pass(leased, aside.rootSet, this));
+        // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
+        if (scope.isClosed()) giveBackUnlessTaken(aside);
+        else engine.afterUnrefused(asideNs).whenDone((none, stopped) -> giveBackUnlessTaken(aside));
+        return aside;
+    }
+
+    private void giveBackUnlessTaken(HandleOwner aside) {
+        if (!endAndTellIfReceived(HandleOwner.CLOSED)) aside.close();
     }
 }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Its attempts share the leases, so a conflict sends no message back, and marks none as a repeat.
  *   <li>A commit acknowledges those that its attempt's body has taken. The rest are released when the transaction ends, which it
  *       also does if its caller gives it up.
+ *   <li>One that a body could not read, and has returned without, stays leased until the deadline. So the next transactions get
+ *       past it, and the caller can still take it from the exception.
  * </ol>
  */
 final class TransactionLeases {
@@ -47,6 +49,7 @@ final class TransactionLeases {
 
     private List<HeldMessage> leased = List.of();
     private Set<OfAttempt.Receiving> waiting = Set.of();
+    private Map<Access.Acknowledge, Aside> setAside = Map.of();
     private volatile Pause pause = Pause.NONE;
 
     /** The same for every wait, and not only those for the first message. */
@@ -62,6 +65,15 @@ final class TransactionLeases {
         long totalNs(Engine engine) {
             if (sinceNs == untilNs) return earlierNs;
             return earlierNs + Math.min(engine.deadline(0) - sinceNs, untilNs - sinceNs);
+        }
+    }
+
+    /** An unreadable message's lease. Its handles are the attempt's, so the holder is needed only until it is taken. */
+    private record Aside(Receipt receipt, HandleOwner holder) {
+        boolean take() {
+            boolean isInTime = receipt.take() == null;
+            holder.close();
+            return isInTime;
         }
     }
 
@@ -107,6 +119,7 @@ final class TransactionLeases {
         holder = opened;
         leased = new ArrayList<>();
         waiting = new LinkedHashSet<>();
+        setAside = new LinkedHashMap<>();
         if (call != null) {
             var unused = call.whenComplete((value, failure) -> releaseAll());
         }
@@ -219,6 +232,7 @@ final class TransactionLeases {
                         all.add(message.acknowledgement());
                 }
                 hasBodyReturned = true;
+                receives.forEach(Receiving::setAsideIfUnread);
                 return all;
             }
         }
@@ -260,6 +274,7 @@ final class TransactionLeases {
             boolean isWithheld;
 
             volatile boolean isRefused;
+            private @Nullable Aside aside;
 
             Receiving(HandleOwner from, long channel) {
                 this.channel = channel;
@@ -284,9 +299,19 @@ final class TransactionLeases {
                 return isRefused || result.hasEndedWithout(offer);
             }
 
+            void setAsideIfUnread() {
+                HeldMessage unread = message;
+                if (unread == null || !isWithheld || hasDeclined()) return;
+                aside = setAside.computeIfAbsent(unread.acknowledgement(), lease -> {
+                    Receipt receipt = new Receipt(from, unread);
+                    return new Aside(receipt, receipt.keepFor(timeLeftNs()));
+                });
+            }
+
             void handOver() {
                 synchronized (TransactionLeases.this) {
-                    if (isWithheld && hasBodyReturned) throw UnreadableMessageException.takenTooLate();
+                    if (isWithheld && hasBodyReturned && (aside == null || !aside.take()))
+                        throw UnreadableMessageException.takenTooLate();
                     isWithheld = false;
                 }
             }

@@ -8,17 +8,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnreadableMessageException extends WrongTypeException {
     private static final long serialVersionUID = 1;
+    private static final String STAYS =
+            "a message cannot be read, and stays in its channel unless it is taken from this exception: ";
 
     private final transient Message message;
     private final transient Runnable take;
 
-    /** For a message whose lease is its caller's to end. */
+    /** For a message that has left its channel. */
     public UnreadableMessageException(Message message, @Nullable Throwable cause) {
-        this(message, cause, () -> {});
+        this(message, cause, true);
+    }
+
+    /** @param hasLeftChannel whether the message has been acknowledged. If not, its lease is the caller's to end */
+    public UnreadableMessageException(Message message, @Nullable Throwable cause, boolean hasLeftChannel) {
+        this(message, cause, hasLeftChannel, "a message was received, and cannot be read: ", () -> {});
     }
 
     UnreadableMessageException(Message message, @Nullable Throwable cause, Runnable take) {
-        super("a message cannot be read, and stays in its channel unless it is taken from this exception: " + cause);
+        this(message, cause, false, STAYS, take);
+    }
+
+    private UnreadableMessageException(
+            Message message, @Nullable Throwable cause, boolean hasLeftChannel, String words, Runnable take) {
+        super(words + cause, hasLeftChannel);
         this.message = message;
         this.take = take;
         initCause(cause);
@@ -29,7 +41,7 @@ public final class UnreadableMessageException extends WrongTypeException {
      * by the call that threw: a plain receive acknowledges it at once, a transaction by its commit, and a lease when it is told to.
      *
      * @throws LeaseEndedException if it has gone back to its channel. After a plain receive that takes the scope's deadline, and at
-     *     least five seconds. In a transaction, it must be taken before the body returns
+     *     least five seconds. After a transaction's body has caught this and returned, it happens at the transaction's deadline
      */
     public Message taken() {
         take.run();

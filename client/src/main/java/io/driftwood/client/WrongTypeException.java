@@ -7,4 +7,8 @@ public sealed class WrongTypeException extends DriftwoodException permits Unread
     public WrongTypeException(String message) {
         super(message);
     }
+
+    WrongTypeException(String message, boolean mayHaveTakenEffect) {
+        super(message, mayHaveTakenEffect);
+    }
 }

@@ -13,12 +13,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** T2: a message that no caller has had is neither acknowledged nor overtaken. */
 class UnseenMessagesTest extends ChannelCase {
@@ -53,6 +56,20 @@ class UnseenMessagesTest extends ChannelCase {
         stage.reply(expect("RELEASE 2"), ok());
         assertThrows(LeaseEndedException.class, unreadable::taken);
         stage.none(MessageType.WRITE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 60000", "3, 600000", "1000, 600000"})
+    void oneThatHasComeBackIsSetAsideForLonger(int attempt, long asideMs) {
+        var receive = scope.async().receive(channel, MINUTE, message -> {
+            throw new IllegalStateException("of another version");
+        });
+        stage.reply(expect("LEASE"), ok(new Writer().i32(1).i64(id(1, 2)).i32(attempt), Stage.image()));
+        failure(UnreadableMessageException.class, receive);
+        stage.pass(asideMs - 1);
+        stage.none(MessageType.WRITE);
+        stage.pass(1);
+        expect("RELEASE 2");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -46,12 +47,15 @@ class JobsTest {
     record Paid(long amount) {}
 
     private final TypedScope scope;
+    private final TypedScope hasty;
     private final Ref payments;
     private final Ref receipts;
     private final Handle<Account> account;
 
     JobsTest(Driftwood heap) {
-        scope = Schema.declare(heap, Payment.class, Paid.class).in(heap.scope(PATIENCE));
+        Schema schema = Schema.declare(heap, Payment.class, Paid.class);
+        scope = schema.in(heap.scope(PATIENCE));
+        hasty = schema.in(heap.scope(Duration.ofSeconds(5)));
         payments = scope.raw().openChannel(Place.onShard(1), 1000);
         receipts = scope.raw().openChannel(Place.onShard(2), 1000);
         account = scope.allocate(Place.onShard(3), Account.class, new Account(0));
@@ -59,6 +63,7 @@ class JobsTest {
 
     @AfterEach
     void close() {
+        hasty.close();
         scope.close();
     }
 
@@ -111,12 +116,42 @@ class JobsTest {
     }
 
     @Test
-    void aBodyThatOnlyCatchesTheExceptionLeavesTheMessage() throws Exception {
+    void aBodyThatOnlyCatchesTheExceptionGoesOnAndLeavesTheMessage() throws Exception {
         scope.send(payments, new Paid(7));
-        var unreadable = scope.transact(tx ->
+        sendPayments(1);
+        assertFalse(catchAndCommit().mayHaveTakenEffect());
+        assertTrue(payOne());
+        assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, PATIENCE));
+    }
+
+    @Test
+    void itsCallerMayStillTakeTheMessage() throws Exception {
+        scope.send(payments, new Paid(7));
+        scope.raw().send(receipts, catchAndCommit().taken().asDraft());
+        assertEquals(Optional.of(new Paid(7)), scope.receive(receipts, Paid.class, PATIENCE));
+        assertEquals(Optional.empty(), scope.receive(payments, Paid.class, Duration.ofSeconds(6)));
+    }
+
+    @Test
+    @KnownBug("unreadables-hold-up-slow-consumer")
+    void aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo() throws Exception {
+        scope.send(payments, new Paid(7));
+        sendPayments(1);
+        assertFalse(catchAndCommit().mayHaveTakenEffect());
+        while (scope.raw().read(payments).getLong(0) < 2) Thread.sleep(50);
+        assertDoesNotThrow(this::payOne);
+    }
+
+    @Test
+    void anUnreadableMessageThatIsLeasedSaysThatItHasNotLeftItsChannel() throws Exception {
+        scope.send(payments, new Paid(7));
+        var job = scope.lease(payments, Payment.class, PATIENCE, PATIENCE).orElseThrow();
+        assertFalse(assertThrows(UnreadableMessageException.class, job::message).mayHaveTakenEffect());
+    }
+
+    private UnreadableMessageException catchAndCommit() {
+        return hasty.transact(tx ->
                 assertThrows(UnreadableMessageException.class, () -> tx.receive(payments, Payment.class, PATIENCE)));
-        assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, Duration.ZERO));
-        assertThrows(LeaseEndedException.class, unreadable::taken);
     }
 
     /** Its constructor stands for any call that decoding makes, such as the read of a list. */

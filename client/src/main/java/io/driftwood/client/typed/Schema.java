@@ -177,7 +177,7 @@ public final class Schema {
         try {
             return decode(message.view(), lists, expected);
         } catch (RuntimeException | Error e) {
-            throw new UnreadableMessageException(message, e);
+            throw new UnreadableMessageException(message, e, false);
         }
     }
 

@@ -61,7 +61,7 @@ public final class HeldMessages {
     private static final class Kept {
         final HeldMessage message;
         RootSet owner;
-        final Recipient recipient;
+        Recipient recipient;
         final RootSet holdsChannel = new RootSet();
 
         /** How many commits under way acknowledge it. A release waits for them, or it would make them fail. */
@@ -98,12 +98,13 @@ public final class HeldMessages {
     }
 
     /** A lease that a caller has been told of is to last as long as another root set, which holds what its message points to. */
-    public void pass(HeldMessage message, RootSet heir) {
+    public void pass(HeldMessage message, RootSet heir, Recipient recipient) {
         Kept lease = kept.get(message.acknowledgement());
         if (lease == null) return;
         roots.holdEdges(heir, message.image(), 0);
         disown(lease);
         lease.owner = heir;
+        lease.recipient = recipient;
         lease.isUnseen = false;
         own(lease);
     }
