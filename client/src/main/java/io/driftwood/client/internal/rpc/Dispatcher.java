@@ -403,15 +403,16 @@ public final class Dispatcher implements OutcomeHandler {
                         request,
                         new CallFailure(Kind.LEASE_ENDED, "the message's lease had ended before it was acknowledged"));
             case WRONG_TYPE -> fail(request, new CallFailure(Kind.WRONG_TYPE, in.string()));
-            case BAD_ARGUMENT -> {
-                String why = in.string();
-                // U3: the map can tell of the switch before the shard's log has it.
-                if (why.equals(RequestPlace.UNKNOWN_YET))
-                    retry(request, shard, CallFailure.refused("shard " + shard + " has yet to finish its upgrade"));
-                else fail(request, CallFailure.badArgument(why));
-            }
+            case BAD_ARGUMENT -> badArgument(request, shard, in.string());
             case OK -> throw new AssertionError(outcome);
         }
+    }
+
+    /** U3: the map can tell of a switch before the shard's log has it. */
+    private void badArgument(Request request, int shard, String why) {
+        if (why.equals(RequestPlace.UNKNOWN_YET))
+            retry(request, shard, CallFailure.refused("shard " + shard + " has yet to finish its upgrade"));
+        else fail(request, CallFailure.badArgument(why));
     }
 
     private static CallFailure outOfBounds(Request request, Reader in) {
