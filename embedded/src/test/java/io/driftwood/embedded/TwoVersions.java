@@ -85,8 +85,19 @@ interface TwoVersions {
     }
 
     /** A version between the two, which only declares. It makes the heap expect one record where the newer program has several. */
-    @HeapName("Booked")
-    record MiddleBooked(Long day, Old.Part part, String note, Old.Lane lane) {}
+    @HeapName("Part")
+    record MiddlePart(
+            String name,
+            long count,
+            double weight,
+            Old.Mode mode,
+            long berths,
+            Set<String> tags,
+            long owes,
+            String note,
+            Handle<Permit> permit,
+            List<Long> marks,
+            Old.Lane stand) {}
 
     interface New {
         @HeapName("Mode")
@@ -110,7 +121,8 @@ interface TwoVersions {
                 long owes,
                 String note,
                 Handle<Permit> permit,
-                List<Long> marks)
+                List<Long> marks,
+                Stand stand)
                 implements Load {}
 
         record Bulk(String name, List<Long> marks) implements Load {}
@@ -119,7 +131,7 @@ interface TwoVersions {
         sealed interface State {}
 
         @HeapName("Booked")
-        record Booked(Long day, Load part, String note, Stand lane) implements New.State {}
+        record Booked(Long day, Load part, String note) implements New.State {}
 
         @HeapName("Sailed")
         record Sailed(long day) implements New.State {}

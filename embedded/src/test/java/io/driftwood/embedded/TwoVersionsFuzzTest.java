@@ -39,7 +39,7 @@ class TwoVersionsFuzzTest {
                 ExecutorService threads = Executors.newFixedThreadPool(6)) {
             if (!isNewerFirst) {
                 Schema.declare(heap, TwoVersions.Old.TYPES.toArray(Class<?>[]::new));
-                Schema.declare(heap, TwoVersions.MiddleBooked.class);
+                Schema.declare(heap, TwoVersions.MiddlePart.class);
             }
             List<Callable<Integer>> runs = LongStream.range(0, SEEDS)
                     .<Callable<Integer>>mapToObj(seed -> () -> {
