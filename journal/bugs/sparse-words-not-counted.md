@@ -8,7 +8,7 @@
 
 **Cause.** A word that has any object keeps 8 bytes for each of its 64 slots, and only those of its objects were counted.
 
-**Fix.** From protocol 10 the free slots of such words count too, beyond a sixteenth of the limit or 1 MiB. They are counted at the start of each entry. To count them at each allocation was weighed, but a commit that had checked its room could then lose it half way.
+**Fix.** From protocol 10 the free slots of such words count too, beyond a sixteenth of the limit or 1 MiB. They are counted at the start of each entry. To count them at each allocation was weighed, but a commit that had checked its room could then lose it half way. Gaps from before the switch [may be exempt](finish-upgrade-fills-heap.md).
 
 **Tests.** `SparseWordsTest`.
 

@@ -482,7 +482,11 @@ public final class Heap {
 
     /** M2: a free slot beside a live one takes room that no compaction gives back. So much of that does not count. */
     public void countGapsBeyond(long allowedBytes) {
-        gapBytes = Math.max(0, HeapTally.SLOT_BYTES * slots.gaps() - allowedBytes);
+        gapBytes = Math.max(0, allGapBytes() - allowedBytes);
+    }
+
+    public long allGapBytes() {
+        return HeapTally.SLOT_BYTES * slots.gaps();
     }
 
     public boolean hasRoomToCreate(long limitBytes) {

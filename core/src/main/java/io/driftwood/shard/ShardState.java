@@ -30,11 +30,6 @@ import java.util.function.LongConsumer;
 final class ShardState implements RootProvider {
     private static final int TICKETS_ENDED_PER_ENTRY = 256;
 
-    /** A node leaves room for the gaps that ordinary garbage makes, so up to this part of the limit does not count. */
-    private static final int FREE_GAPS_PART = 16;
-
-    private static final int MIN_FREE_GAP_BYTES = 1 << 20;
-
     final Heap heap;
     final ShardCollector collector;
     final Mutator mutator;
@@ -56,6 +51,7 @@ final class ShardState implements RootProvider {
     final TableSpace space = new TableSpace(this::bytesOf);
     final FoundingState founding = new FoundingState();
 
+    private final GapAllowance gaps = new GapAllowance();
     private final ShardObserver observer;
     private final VersionRange spoken;
 
@@ -103,7 +99,7 @@ final class ShardState implements RootProvider {
         long limitBytes = entry.i64();
         mutator.setLimit(limitBytes);
         // Only between entries: a commit checks its room once, and must not then lose it by opening a word.
-        if (hasSettings()) heap.countGapsBeyond(Math.max(MIN_FREE_GAP_BYTES, limitBytes / FREE_GAPS_PART));
+        if (hasSettings()) heap.countGapsBeyond(gaps.bytes(limitBytes));
         sessions.quota.beginEntry(limitBytes, clockMs);
         claims.expire(clockMs);
         roots.delegated.beginEntry(clockMs);
@@ -120,6 +116,7 @@ final class ShardState implements RootProvider {
     void switchTo(int version) {
         spoken.checkCanRead(version);
         check(version >= protocol, "U3: a shard never goes back to an earlier version");
+        if (!hasSettings() && version >= ShardSettings.SINCE_PROTOCOL) gaps.inherit(heap, mutator.limitBytes());
         protocol = version;
         if (hasSettings()) adopt(settings);
     }
@@ -200,7 +197,10 @@ final class ShardState implements RootProvider {
         outbox.write(out.next());
         home.write(out.next());
         channels.leases.write(out.next());
-        if (hasSettings()) settings.write(out.next());
+        if (hasSettings()) {
+            settings.write(out.next());
+            gaps.write(out.next());
+        }
         return out;
     }
 
@@ -223,6 +223,9 @@ final class ShardState implements RootProvider {
         outbox.read(in);
         home.read(in);
         channels.leases.read(in);
-        if (hasSettings()) adopt(ShardSettings.read(in));
+        if (hasSettings()) {
+            adopt(ShardSettings.read(in));
+            gaps.read(in);
+        }
     }
 }

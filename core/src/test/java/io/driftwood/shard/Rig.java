@@ -112,6 +112,17 @@ final class Rig implements AutoCloseable {
         settle();
     }
 
+    void restartFollower() {
+        var checkpoint = leader.beginCheckpoint();
+        follower.close();
+        follower = newMember();
+        for (boolean more = true; more; ) {
+            Writer chunk = new Writer();
+            more = checkpoint.writeChunk(chunk, 128 << 10);
+            follower.restore(Reader.of(chunk.toArray()));
+        }
+    }
+
     void setLimit(long bytes) {
         ClusterMap map = routes.map();
         List<ClusterMap.ShardEntry> shards = map.shards().stream()
