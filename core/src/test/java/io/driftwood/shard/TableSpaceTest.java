@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.raft.StateMachine;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
@@ -20,6 +19,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,13 +132,26 @@ class TableSpaceTest {
         for (Work work : Work.values()) assertEquals(work != Work.TICKET, fill(() -> request(work)) > 16, work::name);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1", "8, 4"})
+    void ticketsLeaveRoomForOneLargeTransactionAtATime(int shareMib, int tokens) {
+        crowd(shareMib << 20);
+        for (int token = 0; token < tokens; token++) {
+            rig.program.token = "token " + token;
+            fill(() -> request(Work.TICKET));
+        }
+        assertEquals(Outcome.OK, run(prepare(Rig.OTHER_SHARD, 4000)));
+        assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME, 1)));
+        assertTrue(rig.follower.tableBytes() <= 1.5 * (shareMib << 20));
+    }
+
     @Test
     void whatWasTakenBeforeTheLimitIsLoadedAndCanEnd() {
         for (int i = 0; i < 500; i++) rig.results(request(Work.TICKET));
         for (int i = 0; i < 500; i++) rig.results(request(Work.PREPARE));
         Reader leased = rig.results(request(Work.LEASE));
         crowd(SHARE_BYTES);
-        restartFollower();
+        rig.restartFollower();
         rig.failOver();
         assertEquals(Outcome.BUSY, run(request(Work.TICKET)));
         assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME, 1)));
@@ -159,14 +172,14 @@ class TableSpaceTest {
     void aNewMemberHoldsNoMoreThanItsNodesShare() {
         for (int i = 0; i < 500; i++) rig.results(request(Work.TICKET));
         crowd(SHARE_BYTES);
-        restartFollower();
+        rig.restartFollower();
         assertTrue(rig.follower.tableBytes() <= SHARE_BYTES);
     }
 
     @Test
     void aMemberThatStartsFromACheckpointRefusesAsItsLeaderDoes() {
         crowd(SHARE_BYTES);
-        restartFollower();
+        rig.restartFollower();
         fill(() -> request(Work.TICKET));
         assertEquals(rig.leader.tableBytes(), rig.follower.tableBytes());
     }
@@ -184,16 +197,5 @@ class TableSpaceTest {
         rig.nodeTableBytes = SHARE_BYTES;
         assertFalse(rig.leader.protocol() >= ShardSettings.SINCE_PROTOCOL);
         assertEquals(Limit.PREPARED_TRANSACTIONS.max(), fill(() -> request(Work.PREPARE)));
-    }
-
-    private void restartFollower() {
-        StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();
-        rig.follower.close();
-        rig.follower = rig.newMember();
-        for (boolean more = true; more; ) {
-            Writer chunk = new Writer();
-            more = checkpoint.writeChunk(chunk, 128 << 10);
-            rig.follower.restore(Reader.of(chunk.toArray()));
-        }
     }
 }

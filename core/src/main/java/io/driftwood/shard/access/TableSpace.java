@@ -16,6 +16,12 @@ public final class TableSpace {
     /** A table has this part of the limit even if the others have taken it all, so that tickets can't stop transactions for a day. */
     private static final int OWN_PART = 16;
 
+    /**
+     * One transaction can be far larger than that. So the one that takes its table past its own part may pass the limit, by this part of
+     * it. That is as much as one program's leases and its token's tickets can take.
+     */
+    private static final int OVERDRAFT_PART = 2;
+
     /** Promise 15: one program, or one token, may have this part of a table's room. */
     private static final int HOLDERS_PART = 4;
 
@@ -63,7 +69,11 @@ public final class TableSpace {
 
     /** How large a table may be, beside the others as they are now. */
     public long mostBytes(Table table) {
-        return Math.max(limitBytes / OWN_PART, limitBytes - (usedBytes() - bytesOf.applyAsLong(table)));
+        if (limitBytes == UNLIMITED) return UNLIMITED;
+        long ownBytes = limitBytes / OWN_PART;
+        long tableBytes = bytesOf.applyAsLong(table);
+        long overdraftBytes = table == Table.PREPARED && tableBytes < ownBytes ? limitBytes / OVERDRAFT_PART : 0;
+        return Math.max(ownBytes, limitBytes + overdraftBytes - (usedBytes() - tableBytes));
     }
 
     public boolean hasRoom(Table table, long bytes) {
