@@ -183,6 +183,11 @@ final class ShardLeader {
 
     /** If the log has no room just now, the operator asks again. */
     void command(RootCommand command, Consumer<RootsStatus> answer, Consumer<String> refusal) {
+        if (state.protocol < command.sinceProtocol()) {
+            refusal.accept("the roots' shard has yet to switch to protocol version " + command.sinceProtocol()
+                    + ". Try again once the upgrade is finished");
+            return;
+        }
         Writer record = new Writer();
         command.write(record);
         if (!log.admitsWaiter(Priority.SMALL) || !log.add(RecordKind.ROOT_COMMAND, Reader.of(record.toArray()))) return;

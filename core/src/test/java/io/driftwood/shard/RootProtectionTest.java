@@ -214,7 +214,16 @@ class RootProtectionTest {
     }
 
     @Test
+    void aDiscardThatTheEarlierReleaseCannotReadIsRefusedUntilTheSwitch() {
+        set("root", object(1));
+        command(RootCommand.discardUntil("root", Refs.NULL, Long.MAX_VALUE));
+        assertEquals(List.of(FIRST), kept());
+        assertEquals(1, refusals.size());
+    }
+
+    @Test
     void aRepeatedDiscardLeavesWhatHasBeenKeptSince() {
+        rig.switchTo(10);
         set("root", object(1));
         RootCommand discard = RootCommand.discardUntil(
                 "root", Refs.NULL, status().kept().getFirst().change().atMs());

@@ -52,6 +52,14 @@ public record RootCommand(Kind kind, String name, long target, long number) {
         return new RootCommand(Kind.DISCARD_UNTIL, name, target, clockMs);
     }
 
+    /** U3: the first version of the protocol in which a log may have it. */
+    public int sinceProtocol() {
+        return switch (kind) {
+            case LIST, PROTECT, ISSUE_TICKET, DISCARD -> VersionRange.FIRST;
+            case DISCARD_UNTIL -> 10;
+        };
+    }
+
     /** As one argument of a command, since a name may have spaces. */
     public String word() {
         Writer out = new Writer();
