@@ -10,9 +10,9 @@
 
 **Fix.** It has two parts.
 
-From protocol 10, a shard's tables count against a limit (`TableSpace`). Its leader works that out from the map, as the least of its nodes' even shares, and puts it in the log (`ShardSettings`). Only new work asks for room: a lease, a ticket, a prepare, a claim, a migration, and a program's first write. The outbox counts, and is never refused for this. Each table keeps a sixteenth whatever the others take, so tickets can't stop transactions.
+From protocol 10, a shard's tables count against a limit (`TableSpace`). Its leader works that out from the map, as the least of its nodes' even shares, and puts it in the log (`ShardSettings`). Only new work asks for room: a lease, a ticket, a prepare, a claim, a migration, and a program's first write. The outbox counts, and is never refused for this. Each table keeps a sixteenth whatever the others take, so tickets can't stop small transactions. Large ones [needed more](tickets-stop-large-transactions.md).
 
-The launcher reads the node's saved map before it sizes the heap (`StoredLoad`). A node with more members than planned, or under protocol 9, may grow by 112 MiB for each member, so one that is already overfull starts again.
+The launcher reads the node's saved map before it sizes the heap (`StoredLoad`). A node with more members than planned may grow by 112 MiB for each member, so one that is already overfull starts again.
 
 Three other designs were weighed, and not built. To count the tables against the limit on objects would need a Java heap as large as `memory`, and a full shard could not lease the messages that would empty it. A fixed part of that limit is too little for a small node, or too much for one of 2 GiB. A high ceiling for every node would let garbage take a full node past its container.
 

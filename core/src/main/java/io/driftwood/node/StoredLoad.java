@@ -6,7 +6,6 @@ import io.driftwood.storage.DiskPart;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.VersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  * sized before the node starts.
  *
  * @param members of shards, by the node's latest map
- * @param areTablesLimited whether the version in force keeps their tables within the node's room for them (M2)
  */
-public record StoredLoad(long members, int logs, boolean areTablesLimited) {
-    public static final StoredLoad NONE = new StoredLoad(0, 1, true);
+public record StoredLoad(long members, int logs) {
+    public static final StoredLoad NONE = new StoredLoad(0, 1);
 
     /** It blocks. */
     public static StoredLoad of(Disk disk) {
@@ -36,6 +34,6 @@ public record StoredLoad(long members, int logs, boolean areTablesLimited) {
         long most = 0;
         for (NodeEntry node : self == null ? map.nodes() : List.of(self))
             most = Math.max(most, map.membersOn(node.id()));
-        return new StoredLoad(most, DiskPart.count(disk), map.protocol() > VersionRange.FIRST);
+        return new StoredLoad(most, DiskPart.count(disk));
     }
 }

@@ -93,7 +93,7 @@ public final class MaxHeapSize {
         StoredLoad stored = storedIn(data);
         long planned = plannedMembers(memoryLimitBytes, shardsPerNode, loops);
         long loopBytes = Math.max(0, stored.logs() - loops.all()) * LOOP_BYTES;
-        if (stored.areTablesLimited() && stored.members() <= planned) return loopBytes;
+        if (stored.members() <= planned) return loopBytes;
         return loopBytes + Math.max(0, stored.members() * FULLEST_MEMBER_BYTES - planned * MEMBER_BYTES);
     }
 

@@ -60,6 +60,7 @@ class CrowdedRestartTest {
     void aNodeThatIsNewOrAsPlannedKeepsWithinItsContainer() throws IOException {
         assertEquals(SMALL, SMALL.toLoad(data.resolve("absent"), 1, LoopCounts.ONE));
         assertEquals(SMALL, SMALL.toLoad(data, 1, LoopCounts.ONE));
+        assertEquals(SMALL, restart(3, 9));
         assertEquals(SMALL, restart(3, 10));
     }
 
