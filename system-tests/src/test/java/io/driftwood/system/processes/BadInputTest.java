@@ -12,6 +12,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,7 +63,7 @@ class BadInputTest extends ClusterCase {
     static Writer greeting(Link.Role role) {
         Writer hello = new Writer()
                 .raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4)
-                .u16(9)
+                .u16(VersionRange.SPOKEN.newest())
                 .code(role);
         return new Writer()
                 .bytes(hello.string(role == Link.Role.NODE ? "127.0.0.1:1" : "")

@@ -225,7 +225,7 @@ class RestoreTest extends ClusterCase {
     }
 
     @Test
-    void soDoesOneWhoseOutputHangs() throws Exception {
+    void oneWhoseOutputHangsStopsCleanly() throws Exception {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         makePipe(nodes.logFile(1));
         try (var pipe = FileChannel.open(nodes.logFile(1), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -237,7 +237,7 @@ class RestoreTest extends ClusterCase {
             Thread.ofPlatform().daemon().start(filling);
             assertThrows(TimeoutException.class, () -> filling.get(2, TimeUnit.SECONDS));
             nodes.stop(1);
-            assertEquals(70, nodes.awaitExit(1));
+            assertEquals(0, nodes.awaitExit(1));
         }
     }
 
