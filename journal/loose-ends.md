@@ -58,9 +58,21 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 ## The last check's seeds
 
-[Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and none has been traced. **Take 7013555 and 7013790 first, since they may be wrong answers.**
-Two more failed in the next thousand, which was not finished: 7015456 (damage under a running node is not mended) and 7015626 (a copy is deleted before it is replaced).
+[Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and two more in the next thousand. An independent check traced all nine, and none is a wrong answer.
+7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven are faults of the simulator's own checks, which are not mended yet.
 
 **`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. The test was probably at fault, and is mended.
 The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.
 An independent check saw both steps on real nodes, though never the failure itself. The test now waits for "can't write", and still needs the node to hang as it stops.
+
+## Seen while the bugs of `c0f53b60` were fixed
+
+- **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`, and **seed 266** ("the audit makes no progress", after a salvage) near `284f0825`. Later changes moved both schedules. Neither is traced.
+- **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumes. Why was not traced.
+- **`HandOverTest`'s figure has two modes,** of about 0.9 and 1.0, at the release too. It now sums 12 seeds. What decides the mode is not known.
+- **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
+- **A program's silences on either side of an outage of the directory now add up,** so it might expire though neither lasted a lease. This is from reading.
+- **`OffloadThread` starts lazily,** so a shortage of threads could end a node there. This is from reading.
+- **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading.
+- **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
+- **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.

@@ -312,7 +312,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [queued-moves](queued-moves.md) | on a slow network, migrations of one object wait for each other for over a second | **open** |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |
 | [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |
-| [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | fixed |
+| [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |
 | [second-order-on-empty-nodes](second-order-on-empty-nodes.md) | a second forced recovery went on from a log of two epochs back | fixed |
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
@@ -335,7 +335,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [undone-map](undone-map.md) | a program whose map was of an undone time was refused for ever | fixed |
 | [unexplained-waits](unexplained-waits.md) | with no fault, a call now and then waits over 5 ms | **not fixed, and has no test** |
 | [unheard-comparison](unheard-comparison.md) | one cut link stopped every cycle after a forced recovery | fixed |
-| [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | fixed |
+| [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
 | [wrong-cluster-command](wrong-cluster-command.md) | an operator's command went to another cluster, which had taken a node's address | fixed |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | fixed |
 | [sorted-cuts-not-sent](sorted-cuts-not-sent.md) | a mark ends without the remote references that a wide object lost | fixed |
@@ -352,19 +352,32 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
 | [backup-beside-cut-link](backup-beside-cut-link.md) | no backup could be made while a follower was cut off from its leader | fixed |
 | [backup-fails-half-full](backup-fails-half-full.md) | no backup could be made of a cluster that was half full | fixed |
+| [behind-splits-mixed-members](behind-splits-mixed-members.md) | members of two releases applied a request differently | fixed |
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
 | [bounded-add-after-append](bounded-add-after-append.md) | an add that was out of bounds was refused as a conflict, for ever | fixed |
+| [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | **open** |
 | [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
-| [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | fixed |
+| [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | **open** |
+| [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
+| [client-dead-after-oom](client-dead-after-oom.md) | a full Java heap left calls and `close` waiting for ever | fixed |
+| [close-loses-cancelled-ticket](close-loses-cancelled-ticket.md) | a client closed before it had put a ticket back | fixed |
 | [commit-hangs-behind-late-sends](commit-hangs-behind-late-sends.md) | transactions behind late sends never ended | fixed |
+| [commit-waits-for-its-own-room](commit-waits-for-its-own-room.md) | a commit waited behind a send that needed its messages' room | fixed |
+| [convert-makes-object-a-message](convert-makes-object-a-message.md) | an ordinary object became a message that nobody had sent | fixed |
+| [converted-at-wrong-address](converted-at-wrong-address.md) | a start at a wrong address deleted a converted directory's shards | fixed |
+| [converted-blank-unreadable](converted-blank-unreadable.md) | a blank of format 2 could not be read after the conversion | fixed |
 | [copy-after-set-loses-data](copy-after-set-loses-data.md) | a record that was read after a set in the same transaction lacked its newer data | fixed |
 | [costly-bounds-hold-other-shards](costly-bounds-hold-other-shards.md) | one frame of locks held a node's loop for over a second | fixed |
 | [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
+| [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
 | [dead-programs-outlast-restarts](dead-programs-outlast-restarts.md) | dead programs never expired during rolling restarts, and the heap filled | **open** |
 | [deep-stack-hangs-transaction](deep-stack-hangs-transaction.md) | an error was swallowed, and the transaction never ended | fixed |
+| [detour-fails-bulk](detour-fails-bulk.md) | a busy relay is taken for a dead one, and large calls on a detour fail | **open** |
+| [detour-starves-lease](detour-starves-lease.md) | a program expires while its large writes crowd its detour | **open** |
 | [discard-all-repeats](discard-all-repeats.md) | a resent `discard --all` discarded a target that was kept after it | fixed |
+| [disk-lost-in-conversion](disk-lost-in-conversion.md) | one lost disk left a converted cluster with only a salvage | fixed |
 | [embedded-stuck-after-close](embedded-stuck-after-close.md) | a client that was closed in one test's outage failed the next test | fixed |
 | [embedded-test-in-child-context](embedded-test-in-child-context.md) | a child context's bean sent a Spring test to the real cluster | fixed |
 | [embedded-test-reaches-real-cluster](embedded-test-reaches-real-cluster.md) | a trailing space sent a Spring test to the real cluster | fixed |
@@ -375,54 +388,90 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [failed-directory-sync-believed](failed-directory-sync-believed.md) | a repeated sync of the directory was believed, and a power cut took a log's file | fixed |
 | [false-cycle-hides-reports](false-cycle-hides-reports.md) | one mark of a cycle that had not begun made `why` overlook every program | fixed |
 | [false-recalls-block-deletes](false-recalls-block-deletes.md) | after a program had lied, no named collection could be deleted | fixed |
+| [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | **open** |
+| [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledges a message if another future's stage that waited for it is given up | **open** |
 | [full-channel-refuses-at-once](full-channel-refuses-at-once.md) | a send was refused long before its deadline | fixed |
 | [full-heap-refuses-removal](full-heap-refuses-removal.md) | a full heap refused to remove an entry with many index keys | **open** |
+| [full-node-never-returns](full-node-never-returns.md) | a node whose disk was too small stays out of its groups after the heap has shrunk | **open** |
 | [full-tables-moved](full-tables-moved.md) | a node can exit when it is sent many shards whose tables are over its share | **open** |
 | [get-shows-other-bytes](get-shows-other-bytes.md) | `get` showed a value's tag and length among its bytes | fixed |
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
+| [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program last for seconds if it had a backlog | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | **open** |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
+| [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
+| [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
+| [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
+| [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
+| [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | **open** |
 | [meta-annotation-finds-no-cluster](meta-annotation-finds-no-cluster.md) | `@WithDriftwood` failed on an annotation of the user's own | fixed |
+| [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | **open** |
 | [moved-record-inherits](moved-record-inherits.md) | a record that an older program moved took the newer fields of the value that it replaced | fixed |
 | [mutable-sibling-spoils-index](mutable-sibling-spoils-index.md) | other records of a sealed interface entered an accessor's index | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
+| [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
 | [older-release-declares-second](older-release-declares-second.md) | an older program could not start on a heap where a newer one had declared first | fixed |
 | [only-consumer-out-of-order](only-consumer-out-of-order.md) | after a cancelled receive or lease, messages came out of order | fixed |
 | [open-backup-changes](open-backup-changes.md) | an open backup's count of messages changed as it was read | fixed |
+| [other-field-conflicts](other-field-conflicts.md) | a read of one field conflicts with a transaction's write of another | **open** |
+| [outage-passes-its-bound](outage-passes-its-bound.md) | garbage passes its bound in an outage, once the live objects have turned over | **open** |
 | [pause-beside-a-stop](pause-beside-a-stop.md) | a graceful stop beside a short pause left shards with no leader | fixed |
+| [prepared-pins-stall-shard](prepared-pins-stall-shard.md) | a cycle takes all of a wide prepared image's references in one step | **open** |
 | [probe-ends-node-without-threads](probe-ends-node-without-threads.md) | a health check ended a node that could start no thread | fixed |
+| [queue-kept-in-outage](queue-kept-in-outage.md) | a linked queue grows without bound during an outage | **open** |
+| [queue-outgrows-its-limit](queue-outgrows-its-limit.md) | a program ran out of memory before its queue's limit refused it | fixed |
 | [range-bound-widens](range-bound-widens.md) | a second upper bound widened a range | fixed |
+| [rebuild-stuck-on-full-node](rebuild-stuck-on-full-node.md) | a replica is never rebuilt if the chosen node's disk is full, though another has room | **open** |
 | [receive-past-deadline](receive-past-deadline.md) | receives ended 50 ms late | fixed |
 | [record-cannot-become-sealed](record-cannot-become-sealed.md) | a nested record could not be made one of a sealed interface's | fixed |
 | [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) | a commit acknowledged a message whose typed receive had thrown | fixed |
 | [removed-entry-still-found](removed-entry-still-found.md) | a search returned an entry of an empty map | fixed |
 | [repaired-index-still-searched](repaired-index-still-searched.md) | a program went on searching a damaged index after it had been dropped | fixed |
+| [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | **open** |
+| [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | **open** |
+| [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
+| [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | **open** |
+| [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | **open** |
+| [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
 | [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
 | [retired-component-dropped](retired-component-dropped.md) | setting a list took a retired component from its unchanged elements | fixed |
 | [reused-key-array](reused-key-array.md) | a key was encoded after its call had returned | fixed |
 | [safe-to-stop-beside-cut-link](safe-to-stop-beside-cut-link.md) | safe-to-stop passed for a leader whose followers could not hear each other | fixed |
 | [salvage-drops-third-copy](salvage-drops-third-copy.md) | a salvage during a move deleted a sound copy before it was replaced | fixed |
+| [salvage-forgets-index](salvage-forgets-index.md) | a map can't be written to after a salvage has undone the adding of an index | **open** |
 | [salvage-loses-migrated](salvage-loses-migrated.md) | a salvage lost an object with its birthplace, though its copy had survived | fixed |
 | [salvage-loses-unproven-migrant](salvage-loses-unproven-migrant.md) | a salvage can still lose a migrated object with its birthplace | **open** |
+| [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | **open** |
+| [second-plan-splits-cluster](second-plan-splits-cluster.md) | apply succeeded on a directory that had another plan | fixed |
+| [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
+| [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
+| [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes makes a transaction lose every attempt | **open** |
 | [status-overfull-in-restore](status-overfull-in-restore.md) | status called nearly empty nodes overfull during a restore | fixed |
 | [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if the seeds are not the nodes' own addresses | **open** |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
+| [stuck-moves-block-others](stuck-moves-block-others.md) | moves that wait for a dead shard block migrations between healthy ones | **open** |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
+| [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
+| [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
+| [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
 | [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | **open** |
 | [widened-index-stops-writes](widened-index-stops-writes.md) | a program that had widened an indexed number could not write | fixed |
 | [withdrawn-certificate-late-hello](withdrawn-certificate-late-hello.md) | a withdrawn certificate still admitted a peer that had set up TLS before | fixed |
+| [without-cannot-resume](without-cannot-resume.md) | a conversion that left a directory out could not be repeated or undone | fixed |
+| [without-trusts-a-copy](without-trusts-a-copy.md) | convert counted an old copy as a whole voter | fixed |
+| [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | **open** |
