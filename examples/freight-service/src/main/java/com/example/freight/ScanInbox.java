@@ -25,10 +25,10 @@ import org.springframework.stereotype.Service;
  */
 @Service
 class ScanInbox implements AutoCloseable {
+    static final String ROOT = "scan-inbox";
     static final String SET_ASIDE = "scans-set-aside";
 
     private static final Logger LOG = LoggerFactory.getLogger(ScanInbox.class);
-    private static final String ROOT = "scan-inbox";
     private static final int CAPACITY = 100_000;
     private static final Duration WAIT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(200);
@@ -70,6 +70,7 @@ class ScanInbox implements AutoCloseable {
             try (TypedScope scope = schema.scope()) {
                 Ref inbox = scope.raw().getRoot(ROOT);
                 scope.transact(tx -> doNext(tx, inbox)).ifPresent(LOG::warn);
+                failed = null;
             } catch (RefusedException | OutcomeUnknownException | ExpiredException outage) {
                 // Unless it has been done, the job is still in the queue.
                 LockSupport.parkNanos(PAUSE.toNanos());

@@ -93,6 +93,15 @@ class FreightApplicationTest {
                 {"shipment": "%s", "scan": {"terminal": "%s", "at": "2030-01-08T05:00:00Z", "status": "DELIVERED"}}""";
         assertThatThrownBy(() -> send(http.post().uri("/scans"), scan.formatted(id, tooLong)))
                 .isInstanceOf(HttpClientErrorException.Conflict.class);
+
+        // Handed in again, it gets another try. Its shipment has gone by then, so only the unreadable job is set aside.
+        http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
+        inbox.add(late);
+        try (TypedScope scope = schema.scope()) {
+            scope.raw().send(scope.raw().getRoot(ScanInbox.ROOT), new byte[] {42});
+            var found = scope.raw().receive(scope.raw().getRoot(ScanInbox.SET_ASIDE), Duration.ofSeconds(30));
+            assertThat(found.map(job -> job.bytes().length)).contains(1);
+        }
     }
 
     @Test
