@@ -53,9 +53,10 @@ class GoldenFramesTest {
             GoldenScripts.operate(program, "checkpointed", 0);
             GoldenScripts.causeCheckpoint(cluster, program);
             program.play(script("mark"));
+            program.play(script("recall"));
             program.play(script("messages"));
             failAndRecover(cluster);
-            checkLayouts(betweenNodes, program);
+            checkLayouts(betweenNodes, program, protocol);
         }
     }
 
@@ -83,12 +84,15 @@ class GoldenFramesTest {
         cluster.awaitSettled(4);
     }
 
-    private static void checkLayouts(List<byte[]> frames, Conversation program) throws IOException {
+    private static void checkLayouts(List<byte[]> frames, Conversation program, int protocol) throws IOException {
         Map<Statement, FramePattern> layouts = new LinkedHashMap<>();
-        for (Statement layout : program.parse(Files.readString(GOLDEN.resolve("peer-frames.txt"))))
-            layouts.put(layout, new FramePattern(layout.tokens()));
+        for (Statement layout : program.parse(Files.readString(GOLDEN.resolve("peer-frames.txt")))) {
+            assertTrue(layout.verb().matches("(layout|rare)(:(9|10))?"), layout::toString);
+            if (!layout.verb().contains(":") || layout.verb().endsWith(":" + protocol))
+                layouts.put(layout, new FramePattern(layout.tokens()));
+        }
         List<Statement> unmet = new ArrayList<>(layouts.keySet());
-        unmet.removeIf(layout -> layout.verb().equals("rare"));
+        unmet.removeIf(layout -> layout.verb().startsWith("rare"));
         for (byte[] stamped : frames) {
             byte[] frame = Arrays.copyOf(stamped, stamped.length - 8);
             long stamp = ByteBuffer.wrap(stamped).order(ByteOrder.LITTLE_ENDIAN).getLong(frame.length);
