@@ -356,6 +356,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
 | [bounded-add-after-append](bounded-add-after-append.md) | an add that was out of bounds was refused as a conflict, for ever | fixed |
 | [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | **open** |
+| [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) | a worker that caught an unreadable message never got past it | fixed |
 | [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
 | [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | **open** |
 | [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
@@ -377,18 +378,21 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [detour-fails-bulk](detour-fails-bulk.md) | a busy relay is taken for a dead one, and large calls on a detour fail | **open** |
 | [detour-starves-lease](detour-starves-lease.md) | a program expires while its large writes crowd its detour | **open** |
 | [discard-all-repeats](discard-all-repeats.md) | a resent `discard --all` discarded a target that was kept after it | fixed |
+| [discard-logged-before-switch](discard-logged-before-switch.md) | a node would log a command that members of the earlier release cannot read | fixed |
 | [disk-lost-in-conversion](disk-lost-in-conversion.md) | one lost disk left a converted cluster with only a salvage | fixed |
 | [embedded-stuck-after-close](embedded-stuck-after-close.md) | a client that was closed in one test's outage failed the next test | fixed |
 | [embedded-test-in-child-context](embedded-test-in-child-context.md) | a child context's bean sent a Spring test to the real cluster | fixed |
 | [embedded-test-reaches-real-cluster](embedded-test-reaches-real-cluster.md) | a trailing space sent a Spring test to the real cluster | fixed |
 | [embedded-test-under-parent-context](embedded-test-under-parent-context.md) | a parent context's bean sent a Spring test to the real cluster | fixed |
 | [example-inbox-dies](example-inbox-dies.md) | two large scans killed the example's worker for good | fixed |
+| [example-never-retries-scan](example-never-retries-scan.md) | the example set aside a repeated scan without trying it | fixed |
 | [export-drops-scale](export-drops-scale.md) | `export` wrote 100.00 as 1E+2 | fixed |
 | [export-fails-on-dates](export-fails-on-dates.md) | one date ended `export` | fixed |
 | [failed-directory-sync-believed](failed-directory-sync-believed.md) | a repeated sync of the directory was believed, and a power cut took a log's file | fixed |
 | [false-cycle-hides-reports](false-cycle-hides-reports.md) | one mark of a cycle that had not begun made `why` overlook every program | fixed |
 | [false-recalls-block-deletes](false-recalls-block-deletes.md) | after a program had lied, no named collection could be deleted | fixed |
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | **open** |
+| [finish-upgrade-fills-heap](finish-upgrade-fills-heap.md) | finishing an upgrade made a working heap refuse allocations | fixed |
 | [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledges a message if another future's stage that waited for it is given up | **open** |
 | [full-channel-refuses-at-once](full-channel-refuses-at-once.md) | a send was refused long before its deadline | fixed |
 | [full-heap-refuses-removal](full-heap-refuses-removal.md) | a full heap refused to remove an entry with many index keys | **open** |
@@ -399,12 +403,15 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
 | [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program last for seconds if it had a backlog | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | **open** |
+| [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
+| [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
+| [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | **open** |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
 | [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | **open** |
@@ -412,6 +419,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | **open** |
 | [moved-record-inherits](moved-record-inherits.md) | a record that an older program moved took the newer fields of the value that it replaced | fixed |
 | [mutable-sibling-spoils-index](mutable-sibling-spoils-index.md) | other records of a sealed interface entered an accessor's index | fixed |
+| [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | **open** |
+| [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
@@ -419,6 +428,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [only-consumer-out-of-order](only-consumer-out-of-order.md) | after a cancelled receive or lease, messages came out of order | fixed |
 | [open-backup-changes](open-backup-changes.md) | an open backup's count of messages changed as it was read | fixed |
 | [other-field-conflicts](other-field-conflicts.md) | a read of one field conflicts with a transaction's write of another | **open** |
+| [other-record-loses-its-tag](other-record-loses-its-tag.md) | an older program's copy turned one record of a sealed interface into another | fixed |
 | [outage-passes-its-bound](outage-passes-its-bound.md) | garbage passes its bound in an outage, once the live objects have turned over | **open** |
 | [pause-beside-a-stop](pause-beside-a-stop.md) | a graceful stop beside a short pause left shards with no leader | fixed |
 | [prepared-pins-stall-shard](prepared-pins-stall-shard.md) | a cycle takes all of a wide prepared image's references in one step | **open** |
@@ -426,8 +436,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [queue-kept-in-outage](queue-kept-in-outage.md) | a linked queue grows without bound during an outage | **open** |
 | [queue-outgrows-its-limit](queue-outgrows-its-limit.md) | a program ran out of memory before its queue's limit refused it | fixed |
 | [range-bound-widens](range-bound-widens.md) | a second upper bound widened a range | fixed |
+| [read-records-fill-java-heap](read-records-fill-java-heap.md) | remembering the records that were read doubled a program's memory | fixed |
 | [rebuild-stuck-on-full-node](rebuild-stuck-on-full-node.md) | a replica is never rebuilt if the chosen node's disk is full, though another has room | **open** |
 | [receive-past-deadline](receive-past-deadline.md) | receives ended 50 ms late | fixed |
+| [received-record-wipes-newer-fields](received-record-wipes-newer-fields.md) | an older program's message, stored over a value, wiped that value's newer fields | fixed |
 | [record-cannot-become-sealed](record-cannot-become-sealed.md) | a nested record could not be made one of a sealed interface's | fixed |
 | [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) | a commit acknowledged a message whose typed receive had thrown | fixed |
 | [removed-entry-still-found](removed-entry-still-found.md) | a search returned an entry of an empty map | fixed |
@@ -454,6 +466,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
+| [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
@@ -463,12 +476,16 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
 | [stuck-moves-block-others](stuck-moves-block-others.md) | moves that wait for a dead shard block migrations between healthy ones | **open** |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
+| [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
+| [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody takes can keep a consumer from the rest | **open** |
+| [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
+| [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | **open** |
 | [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | **open** |
 | [widened-index-stops-writes](widened-index-stops-writes.md) | a program that had widened an indexed number could not write | fixed |
 | [withdrawn-certificate-late-hello](withdrawn-certificate-late-hello.md) | a withdrawn certificate still admitted a peer that had set up TLS before | fixed |
