@@ -76,3 +76,5 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
+- **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
+- **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.

@@ -103,7 +103,7 @@ final class OpenFiles {
         try {
             writeAndName(file, offset, from, sync);
         } catch (IOException e) {
-            if (sync && unnamed.remove(file)) inDoubt.add(file);
+            if (unnamed.remove(file)) inDoubt.add(file);
             deleteIfInDoubt(file);
             throw e;
         }
@@ -120,7 +120,8 @@ final class OpenFiles {
     private void writeAndName(String file, long offset, ByteBuffer from, boolean sync) throws IOException {
         FileChannel to = open(file, true);
         for (from.position(0); from.hasRemaining(); ) to.write(from, offset + from.position());
-        if (!sync) return;
+        // A new name can't wait: the kernel would write it by itself, and no later sync would hear of a failure.
+        if (!sync && !unnamed.contains(file)) return;
         if (!syncsEveryWrite) to.force(false);
         if (named.contains(file)) return;
         DurableFiles.sync(directory);

@@ -3,7 +3,9 @@ package io.driftwood.server.disk;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.testing.Syncs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,6 +26,14 @@ class NewFileFailureTest {
         files.write("log-1", 0, bytes, true);
         assertThrows(IOException.class, failing);
         assertArrayEquals(bytes.array(), Files.readAllBytes(directory.resolve("log-1")));
+        files.close();
+    }
+
+    @Test
+    void aNewNameIsSyncedBeforeTheKernelCanFailToWriteItUnseen(@TempDir Path directory) throws IOException {
+        var files = new OpenFiles(directory, false, false, 1);
+        assertTrue(Syncs.during(() -> files.write("log-1", 0, ByteBuffer.allocate(8), false))
+                .contains(directory));
         files.close();
     }
 }
