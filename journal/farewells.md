@@ -28,6 +28,10 @@ Here the members prove the first half themselves. Take the first committed entry
 
 Without the sponsor, A and C could be cut off from each other, and each go on with a successor of B, the second on a snapshot.
 
+**A sponsor that stops hands its part on** ([sponsor-restarts](bugs/sponsor-restarts.md)). Step 2 needs any two recoveries that rest on one farewell to have had the same sponsor, and that still holds.
+The part goes to one identity only, the stopping member's own sponsor. It goes after the giver has ended its identity and stopped taking part, so no recovery that counted the giver's voucher can get its vote any more. And it goes only if the giver has voted in no recovery since that farewell.
+So the holders form one chain, of which only the last can have voted. The receiver takes the part only for a farewell that it heard itself, and compares the successor with it as before.
+
 One case is outside the argument, as it was under R9. An operator declares the sponsor gone while it is running, the group goes on by that excuse, B is then put back to a snapshot of that very stop, and the two meet with no third.
 To keep that narrow, a farewell lapses once the group has had a leader for ten election timeouts after it.
 
@@ -41,6 +45,6 @@ To keep that narrow, a farewell lapses once the group has had a leader for ten e
 
 ## The price
 
-- In the first 30 s of a zone's outage, a shard's two other members must restart one at a time. If both are down at once, nobody remembers the farewell, and the shard waits for the zone or for `recover --gone`, as after two crashes. To allow that is to drop the first node of a cluster that is stopped in turn.
-- A stop that nobody answers, such as that of a whole cluster, takes 1.2 s longer.
+- Two regressions are open. If a node is stopped in the first 30 s of a zone's outage, the shard's last member must keep running until it is back: [crash-beside-stopped-node](bugs/crash-beside-stopped-node.md) and [two-stops-beside-zone](bugs/two-stops-beside-zone.md).
+- A stop takes 12 s if too few partners answer, unless they have said farewell themselves.
 - Three new messages, in protocol 10. Until an upgrade is finished, R9's early suspension stays, with its faults.

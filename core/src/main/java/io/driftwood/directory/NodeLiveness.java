@@ -253,7 +253,18 @@ public final class NodeLiveness implements NodeObservations {
                 || Stream.concat(there.stream(), back.stream()).anyMatch(relay -> relay != Detour.NO_RELAY);
     }
 
+    /** Whether either of two nodes lacks an answer on the link between them. The other may be too new to know. */
+    public boolean isLinkInDoubt(int one, int other) {
+        return !doubts(one, other).isEmpty() || !doubts(other, one).isEmpty();
+    }
+
     private List<Integer> relays(int node, int party) {
+        return doubts(node, party).stream()
+                .filter(relay -> relay != Detour.UNPROVEN)
+                .toList();
+    }
+
+    private List<Integer> doubts(int node, int party) {
         NodeReport report = report(node);
         if (report == null || !isHeard(node)) return List.of();
         return report.detours().stream()

@@ -22,6 +22,8 @@ final class PartnerLinks {
 
     private final NodeContext self;
     private final TreeMap<Integer, Integer> unanswered = new TreeMap<>();
+    private final TreeSet<Integer> proven = new TreeSet<>();
+    private final TreeSet<Integer> retried = new TreeSet<>();
     private long dueNs;
 
     PartnerLinks(NodeContext self) {
@@ -44,23 +46,36 @@ final class PartnerLinks {
                 .forEach(member -> partners.addAll(member.members()));
         partners.remove(self.id());
         unanswered.keySet().retainAll(partners);
-        for (int partner : partners) {
-            NodeEntry node = self.map().node(partner);
-            if (node == null) continue;
-            unanswered.merge(partner, 1, Integer::sum);
-            self.network.link(node.address()).send(new LinkProbe(self.id(), false).frame());
-        }
+        proven.retainAll(partners);
+        retried.clear();
+        for (int partner : partners) if (probe(partner)) unanswered.merge(partner, 1, Integer::sum);
+    }
+
+    private boolean probe(int partner) {
+        NodeEntry node = self.map().node(partner);
+        if (node != null) self.network.link(node.address()).send(new LinkProbe(self.id(), false).frame());
+        return node != null;
     }
 
     void heard(Link from, LinkProbe probe) {
-        if (probe.isAnswer()) unanswered.remove(probe.node());
-        else from.send(new LinkProbe(self.id(), true).frame());
+        if (probe.isAnswer()) {
+            unanswered.remove(probe.node());
+            proven.add(probe.node());
+            return;
+        }
+        from.send(new LinkProbe(self.id(), true).frame());
+        // A partner that is back is tried at once, so that its link is out of doubt by the time that it is ready.
+        if (isSilent(probe.node()) && retried.add(probe.node())) probe(probe.node());
     }
 
-    /** The partners that do not answer, whether they are down or the link is. */
+    private boolean isSilent(int partner) {
+        return unanswered.getOrDefault(partner, 0) > MAX_UNANSWERED;
+    }
+
+    /** The partners that do not answer, or never have, whether they are down or the link is. */
     Stream<Detour> silent() {
-        return unanswered.entrySet().stream()
-                .filter(partner -> partner.getValue() > MAX_UNANSWERED)
-                .map(partner -> new Detour(partner.getKey(), Detour.NO_RELAY));
+        return unanswered.keySet().stream()
+                .filter(partner -> isSilent(partner) || !proven.contains(partner))
+                .map(partner -> new Detour(partner, isSilent(partner) ? Detour.NO_RELAY : Detour.UNPROVEN));
     }
 }

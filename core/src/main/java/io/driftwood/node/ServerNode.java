@@ -54,8 +54,11 @@ public final class ServerNode implements Actor {
     /** How many ticks a graceful stop waits for other members to take the lead. */
     private static final int HAND_OVER_TICKS = 60;
 
-    /** How many election timeouts it then waits for its farewells to be heard. */
+    /** How many election timeouts it then waits for its farewells to be heard, however late it is. */
     private static final int FAREWELL_ELECTIONS = 4;
+
+    /** Until how many after the stop began it goes on waiting, since the one partner that is left may be paused. */
+    private static final int STOP_ELECTIONS = 40;
 
     private final NodeContext self;
     private final ClusterMembership membership;
@@ -295,25 +298,28 @@ public final class ServerNode implements Actor {
         return busy;
     }
 
-    /** Hands away all that this node leads, so that stopping it fails no call, and has its members say farewell (R10). It gives up after a few seconds. */
+    /** Hands away all that this node leads, so that stopping it fails no call, and has its members say farewell (R10). It gives up on nodes that stay silent. */
     public void stopGracefully(Runnable done) {
         stopping = true;
         self.loops.tellMembers(Replication::transferLeaderships);
+        long beganNs = self.loop.nanoTime();
         int[] steps = {2};
         Runnable step = () -> {
-            if (--steps[0] == 0) sayFarewell(done);
+            if (--steps[0] == 0) sayFarewell(beganNs, done);
         };
         membership.stops.announceStop(step);
         awaitHandOver(HAND_OVER_TICKS, step);
     }
 
-    private void sayFarewell(Runnable done) {
+    private void sayFarewell(long stopBeganNs, Runnable done) {
         boolean[] isDone = {false};
         Runnable once = () -> {
             if (!isDone[0]) done.run();
             isDone[0] = true;
         };
-        self.loop.schedule(FAREWELL_ELECTIONS * self.settings.replication().electionNs(), once);
+        long electionNs = self.settings.replication().electionNs();
+        long leftNs = stopBeganNs + STOP_ELECTIONS * electionNs - self.loop.nanoTime();
+        self.loop.schedule(Math.max(FAREWELL_ELECTIONS * electionNs, leftNs), once);
         self.loops.awaitAll(NodeLoop::sayFarewell, once);
     }
 

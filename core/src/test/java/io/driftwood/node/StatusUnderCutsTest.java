@@ -12,8 +12,12 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.Reader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links are cut and every node runs on. Whatever a status says is compared with how things really are. */
 class StatusUnderCutsTest {
@@ -62,6 +66,32 @@ class StatusUnderCutsTest {
                         cluster.command(AdminCommand.SAFE_TO_STOP, "node " + shard.leader())
                                 .text());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void norIsItOnceThoseFollowersHaveRestarted(int restarted) {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            int leader = cluster.node(cluster.coordinator()).id();
+            List<String> followers = IntStream.rangeClosed(1, 3)
+                    .filter(node -> node != leader)
+                    .mapToObj(cluster::addressOf)
+                    .toList();
+            ServerNode asked = cluster.node(cluster.coordinator());
+            cluster.cut(followers.getFirst(), followers.getLast());
+            cluster.run(10_000 * MS);
+            for (String follower : followers.subList(0, restarted)) {
+                cluster.kill(follower);
+                cluster.start(follower);
+            }
+            List<String> answers = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                asked.askIfSafeToStop(null, answers::add);
+                cluster.run(25 * MS);
+            }
+            assertTrue(answers.getLast().contains("too few members"), answers.getLast());
+            assertEquals(-1, answers.indexOf(""));
         }
     }
 

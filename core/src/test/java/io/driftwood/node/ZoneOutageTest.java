@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -56,11 +57,15 @@ class ZoneOutageTest {
 
     /** Each ends in the instant that it says it may. */
     private static void stop(TestCluster cluster, int... nodes) {
+        stopWithin(5000, cluster, nodes);
+    }
+
+    private static void stopWithin(int limitMs, TestCluster cluster, int... nodes) {
         List<Integer> cleared = new ArrayList<>();
         for (int n : nodes)
             cluster.process("n" + n).schedule(0, () -> cluster.node("n" + n).stopGracefully(() -> cleared.add(n)));
         for (int stopped = 0, ms = 0; stopped < nodes.length; ms++) {
-            assertTrue(ms < 5000, "it gave up waiting");
+            assertTrue(ms < limitMs, "it gave up waiting");
             cluster.run(MS);
             assertNoZoneHasAMajority(cluster);
             while (stopped < cleared.size()) kill(cluster, cleared.get(stopped++));
@@ -216,6 +221,86 @@ class ZoneOutageTest {
             int victim = zone((seed + 1 + seed / 6) % 3)[seed % 2];
             kill(cluster, victim);
             start(cluster, victim);
+            awaitService(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileAZoneIsDownTheStopsOfAnotherZonesNodesCanOverlap(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            kill(cluster, zone(seed % 3));
+            cluster.run(4000 * MS);
+            int[] restarted = zone((seed + 1 + seed / 6) % 3);
+            stop(cluster, restarted[seed % 2]);
+            cluster.run(2000 * MS);
+            stopWithin(20_000, cluster, restarted[1 - seed % 2]);
+            start(cluster, restarted);
+            awaitService(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileAZoneIsDownANodeCanRestartBesideAPausedPartner(int seed) {
+        restartBesideAPause(seed, seed < 6 ? 3500 : 10_000);
+    }
+
+    @Test
+    @KnownBug("stop-beside-zone-and-long-pause")
+    void soItCanIfThePauseOutlastsTheStop() {
+        restartBesideAPause(1, 25_000);
+    }
+
+    private static void restartBesideAPause(int seed, int pauseMs) {
+        try (TestCluster cluster = cluster(seed)) {
+            kill(cluster, zone(seed % 3));
+            cluster.run(4000 * MS);
+            for (int n : zone((seed + 1) % 3)) cluster.pause("n" + n, pauseMs * MS);
+            int restarted = zone((seed + 2) % 3)[seed % 2];
+            stopWithin(20_000, cluster, restarted);
+            cluster.run(pauseMs * MS);
+            start(cluster, restarted);
+            awaitService(cluster);
+        }
+    }
+
+    @Test
+    void noStopWaitsForANodeThatHasSaidFarewell() {
+        try (TestCluster cluster = cluster(1)) {
+            stop(cluster, 1, 2, 3, 4, 5, 6);
+        }
+        try (TestCluster cluster = cluster(1)) {
+            for (int n = 1; n <= NODES; n++) {
+                stop(cluster, n);
+                cluster.run(4000 * MS);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("crash-beside-stopped-node")
+    void afterTheGracePeriodANodeCanCrashThoughItsPartnerIsStillStopped() {
+        try (TestCluster cluster = cluster(1)) {
+            kill(cluster, zone(0));
+            cluster.run(5000 * MS);
+            stop(cluster, 2);
+            cluster.run(35_000 * MS);
+            kill(cluster, zone(1));
+            start(cluster, 1, 4, 2);
+            awaitService(cluster);
+        }
+    }
+
+    @Test
+    @KnownBug("two-stops-beside-zone")
+    void whileAZoneIsDownBothOtherNodesOfAShardCanBeStopped() {
+        try (TestCluster cluster = cluster(1)) {
+            kill(cluster, zone(0));
+            cluster.run(5000 * MS);
+            stop(cluster, 2);
+            stopWithin(20_000, cluster, zone(1));
+            start(cluster, 1, 4, 2);
             awaitService(cluster);
         }
     }

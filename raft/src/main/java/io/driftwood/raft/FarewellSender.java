@@ -6,9 +6,13 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.FarewellAckMessage;
 import io.driftwood.raft.message.FarewellMessage;
 import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RaftSender;
+import io.driftwood.wire.Reader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** R10. Tells the other voters how a stopping member's identity ended. The first to answer is made its one sponsor. */
@@ -20,6 +24,11 @@ final class FarewellSender {
     private final long term;
     private final LogPosition end;
     private final List<Identity> unanswered;
+    private final List<Identity> sponsored;
+
+    /** Those that have said farewell themselves, and so will never answer. */
+    private final Set<Identity> stopped;
+
     private @Nullable Identity sponsor;
 
     /** Ends the member's identity, so that it acknowledges nothing after what it tells of. */
@@ -29,6 +38,8 @@ final class FarewellSender {
         log = member.log();
         ended = member.identity();
         member.newIncarnation("its node is stopping");
+        sponsored = member.vouching().sponsored();
+        stopped = new HashSet<>(member.vouching().ended());
         term = log.term();
         end = log.positionAt(log.lastIndex());
         unanswered = new ArrayList<>(end.configuration().voters());
@@ -37,14 +48,23 @@ final class FarewellSender {
     }
 
     void send() {
-        for (Identity voter : unanswered)
-            sender.send(group, ended, voter, term, new FarewellMessage(end, voter.equals(sponsor)));
+        for (Identity voter : unanswered) sender.send(group, ended, voter, term, messageTo(voter));
         // A learner takes part in a recovery, and so must vouch too. It is not waited for.
         for (Identity learner : end.configuration().learners())
-            if (!unanswered.isEmpty()) sender.send(group, ended, learner, term, new FarewellMessage(end, false));
+            if (!unanswered.isEmpty()) sender.send(group, ended, learner, term, messageTo(learner));
     }
 
-    void answered(RaftHeader header, FarewellAckMessage ack) {
+    private FarewellMessage messageTo(Identity member) {
+        boolean isToSponsor = member.equals(sponsor);
+        return new FarewellMessage(end, isToSponsor, isToSponsor ? sponsored : List.of());
+    }
+
+    void receive(RaftHeader header, Reader body) {
+        if (header.type() == RaftMessageType.FAREWELL) stopped.add(header.from());
+        else if (header.type() == RaftMessageType.FAREWELL_ACK) answered(header, FarewellAckMessage.read(body));
+    }
+
+    private void answered(RaftHeader header, FarewellAckMessage ack) {
         if (header.to() != ended.incarnation() || !unanswered.contains(header.from())) return;
         if (sponsor == null) {
             sponsor = header.from();
@@ -54,12 +74,12 @@ final class FarewellSender {
         }
     }
 
-    /** Whether its successor would find all that it has told of, and have a majority with those that know. */
+    /** Whether its successor would find all that it has told of, and have a majority with those that know, if any more can be told. */
     boolean isDone() {
         int told = end.configuration().voters().size() - unanswered.size();
         boolean isSponsored = sponsor != null && !unanswered.contains(sponsor);
         return log.isDurable()
-                && (unanswered.isEmpty()
+                && (stopped.containsAll(unanswered)
                         || (isSponsored && told >= end.configuration().majority()));
     }
 }

@@ -22,6 +22,7 @@ import io.driftwood.raft.message.RecoveryReportMessage;
 import io.driftwood.raft.message.TestifiedReportMessage;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.raft.recovery.Outlook;
+import io.driftwood.raft.recovery.Vouching;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
@@ -127,6 +128,10 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         leave();
         shared.sender().setIdentity(context.newIdentity());
         shared.vouching().became(identity());
+    }
+
+    Vouching vouching() {
+        return shared.vouching();
     }
 
     private void leave() {

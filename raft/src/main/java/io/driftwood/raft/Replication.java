@@ -8,10 +8,8 @@ import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.Excuse;
-import io.driftwood.raft.message.FarewellAckMessage;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
-import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReport;
@@ -238,8 +236,7 @@ public final class Replication {
         if (header.from().node() == context.node()) return;
         if (farewells != null) {
             FarewellSender farewell = farewells.get(group);
-            if (farewell != null && header.type() == RaftMessageType.FAREWELL_ACK)
-                farewell.answered(header, FarewellAckMessage.read(body));
+            if (farewell != null) farewell.receive(header, body);
             return;
         }
         switch (header.type()) {

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.recovery.Vouching;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.testing.Slow;
 import java.util.ArrayList;
@@ -62,6 +64,33 @@ class FarewellTest {
         cluster.node(2).start();
         cluster.run(2000);
         cluster.awaitWrite();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSponsorThatStopsHandsItsPartOn(int second) {
+        Cluster cluster = group(1, 5);
+        leaveOut(cluster, 4, 5);
+        cluster.run(1500);
+        stop(cluster, 1);
+        stop(cluster, second);
+        cluster.node(second).start();
+        cluster.node(1).start();
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void aSponsorThatHasVotedInARecoveryHandsNothingOn() {
+        Cluster cluster = group(1, 3);
+        leaveOut(cluster, 3);
+        cluster.run(1500);
+        Identity stopped = cluster.node(1).member().identity();
+        stop(cluster, 1);
+        Vouching sponsor = cluster.node(2).member().vouching();
+        assertEquals(List.of(stopped), sponsor.sponsored());
+        cluster.node(1).start();
+        cluster.awaitWrite();
+        assertEquals(List.of(), sponsor.sponsored());
     }
 
     @Test
@@ -162,6 +191,36 @@ class FarewellTest {
             }
         }
         assertTrue(wentOn > 0, "no restart beside a cut was followed by a write");
+    }
+
+    /** Sponsors stop while those that they sponsor are down, and one snapshot then meets two bare majorities in turn. */
+    @Slow
+    @Test
+    void overlappingStopsAndASnapshotLoseNothing() {
+        int wentOn = 0;
+        for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
+            Cluster cluster = group(seed, 5);
+            int[] stopped =
+                    cluster.random.ints(1, 6).distinct().limit(3 + seed % 2).toArray();
+            for (int node : stopped) cluster.node(node).stop();
+            TestNode restored = cluster.node(stopped[cluster.random.nextInt(stopped.length)]);
+            MemoryDisk snapshot = restored.copyOfDisk();
+            int[] others = cluster.random
+                    .ints(1, 6)
+                    .filter(node -> node != restored.id)
+                    .distinct()
+                    .limit(4)
+                    .toArray();
+            for (int side = 0; side < 4; side += 2) {
+                leaveOut(cluster, others[side], others[side + 1]);
+                restored.restartWith(snapshot);
+                for (int node : stopped) cluster.node(node).start();
+                cluster.run(4000);
+                if (cluster.leader() != null) wentOn++;
+            }
+            heal(cluster);
+        }
+        assertTrue(wentOn > 0, "no bare majority went on");
     }
 
     private static int play(Cluster cluster) {

@@ -105,7 +105,7 @@ public final class StopChecks {
         if (nodes.size() < count) return false;
         List<Integer> rest = nodes.subList(1, nodes.size());
         List<Integer> reached = rest.stream()
-                .filter(node -> !liveness.isLinkDown(nodes.getFirst(), node))
+                .filter(node -> !liveness.isLinkInDoubt(nodes.getFirst(), node))
                 .toList();
         return hearEachOther(reached, count - 1) || hearEachOther(rest, count);
     }

@@ -29,6 +29,9 @@ public final class Vouching {
     private final TreeMap<Integer, Farewell> farewells = new TreeMap<>();
     private final TreeMap<Integer, Voucher> vouchers = new TreeMap<>();
 
+    /** The last identity of each node to have said farewell. It proves nothing, and so need not lapse. */
+    private final TreeMap<Integer, Identity> ended = new TreeMap<>();
+
     private long votedTerm;
     private long ledNs;
 
@@ -48,12 +51,24 @@ public final class Vouching {
     }
 
     public void heard(RaftHeader header, FarewellMessage message) {
+        ended.put(header.from().node(), header.from());
+        message.handedOn().forEach(this::sponsor);
         Farewell known = farewells.get(header.from().node());
         if (known != null && known.from.equals(header.from()) && known.isToSponsor) return;
         if (known != null && known.end.isAfter(message.end())) return;
         farewells.put(
                 header.from().node(),
                 new Farewell(header.from(), header.term(), message.end(), message.isToSponsor(), ledNs));
+    }
+
+    private void sponsor(Identity former) {
+        Farewell known = farewells.get(former.node());
+        if (known != null && known.from.equals(former))
+            farewells.put(former.node(), new Farewell(former, known.term, known.end, true, known.ledAtNs));
+    }
+
+    public List<Identity> ended() {
+        return List.copyOf(ended.values());
     }
 
     /** The member may have granted a vote in a recovery, or has won one. */
@@ -73,9 +88,21 @@ public final class Vouching {
         Farewell farewell = farewells.get(report.node());
         if (farewell == null || farewell.from.equals(report.from())) return;
         // An earlier successor may have counted in that recovery, and this one be on a snapshot of the stopped node.
-        if (votedTerm > Terms.of(farewell.end.epoch(), farewell.end.term())) return;
+        if (hasVotedSince(farewell)) return;
         if (!report.isWhole() || farewell.end.isAfter(report.end()) || farewell.term > report.term()) return;
         vouchers.put(report.node(), new Voucher(farewell.from, report.from(), farewell.isToSponsor));
+    }
+
+    /** Those whose sponsor this member is, and whose successors it has helped to no recovery. */
+    public List<Identity> sponsored() {
+        return farewells.values().stream()
+                .filter(farewell -> farewell.isToSponsor && !hasVotedSince(farewell))
+                .map(Farewell::from)
+                .toList();
+    }
+
+    private boolean hasVotedSince(Farewell farewell) {
+        return votedTerm > Terms.of(farewell.end.epoch(), farewell.end.term());
     }
 
     public Testimony testimony() {
