@@ -371,6 +371,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [costly-bounds-hold-other-shards](costly-bounds-hold-other-shards.md) | one frame of locks held a node's loop for over a second | fixed |
 | [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
+| [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | **open** |
 | [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
 | [dead-programs-outlast-restarts](dead-programs-outlast-restarts.md) | dead programs never expired during rolling restarts, and the heap filled | **open** |
@@ -389,6 +390,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [export-drops-scale](export-drops-scale.md) | `export` wrote 100.00 as 1E+2 | fixed |
 | [export-fails-on-dates](export-fails-on-dates.md) | one date ended `export` | fixed |
 | [failed-directory-sync-believed](failed-directory-sync-believed.md) | a repeated sync of the directory was believed, and a power cut took a log's file | fixed |
+| [failed-directory-writeback-unseen](failed-directory-writeback-unseen.md) | the kernel's own failure to write a new file's name went unseen | fixed |
 | [false-cycle-hides-reports](false-cycle-hides-reports.md) | one mark of a cycle that had not begun made `why` overlook every program | fixed |
 | [false-recalls-block-deletes](false-recalls-block-deletes.md) | after a program had lied, no named collection could be deleted | fixed |
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | **open** |
@@ -454,6 +456,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
 | [retired-component-dropped](retired-component-dropped.md) | setting a list took a retired component from its unchanged elements | fixed |
 | [reused-key-array](reused-key-array.md) | a key was encoded after its call had returned | fixed |
+| [safe-to-stop-after-restart](safe-to-stop-after-restart.md) | safe-to-stop forgot a cut link when a follower restarted | fixed |
 | [safe-to-stop-beside-cut-link](safe-to-stop-beside-cut-link.md) | safe-to-stop passed for a leader whose followers could not hear each other | fixed |
 | [salvage-drops-third-copy](salvage-drops-third-copy.md) | a salvage during a move deleted a sound copy before it was replaced | fixed |
 | [salvage-forgets-index](salvage-forgets-index.md) | a map can't be written to after a salvage has undone the adding of an index | **open** |
@@ -468,10 +471,13 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
+| [sponsor-restarts](sponsor-restarts.md) | two graceful restarts beside a dead zone left the directory with no leader | fixed |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
 | [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes makes a transaction lose every attempt | **open** |
 | [status-overfull-in-restore](status-overfull-in-restore.md) | status called nearly empty nodes overfull during a restore | fixed |
+| [stop-beside-zone-and-long-pause](stop-beside-zone-and-long-pause.md) | a restart beside a dead zone and a long pause leaves shards waiting for the zone | **open** |
+| [stop-beside-zone-and-pause](stop-beside-zone-and-pause.md) | a restart beside a dead zone and a short pause left shards waiting for the zone | fixed |
 | [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if the seeds are not the nodes' own addresses | **open** |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
 | [stuck-moves-block-others](stuck-moves-block-others.md) | moves that wait for a dead shard block migrations between healthy ones | **open** |
@@ -480,6 +486,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
+| [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | **open** |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
