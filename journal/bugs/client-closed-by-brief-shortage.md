@@ -14,4 +14,4 @@ The first attempt joined again at once, and that was wrong. The cluster had not 
 
 **Tests.** `FailedLoopTest.theClientJoinsAgainWhicheverLoopFails`.
 
-**Cost.** With `neverRejoin`, or if the client is closed first, no farewell is sent, as before. The cluster then keeps what the program held until its lease ends, as after a crash.
+**Cost.** None is known. This fix sent no farewell with `neverRejoin`, or if the client was closed first: see [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md).

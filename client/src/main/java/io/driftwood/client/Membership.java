@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
     private static final long REJOIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+    /** As long as any close tries to leave. */
+    private static final long LAST_FAREWELL_NS = TimeUnit.SECONDS.toNanos(3);
 
     final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -37,6 +39,10 @@ final class Membership {
     private volatile boolean closed;
     private boolean hasExpired;
 
+    /** When it is settled that no other program will follow the current one. */
+    private final CompletableFuture<Void> ending = new CompletableFuture<>();
+    /** When the farewell that the last program was owed has been said, or given up. */
+    private final CompletableFuture<Void> seenOff = new CompletableFuture<>();
     /** When the last program has closed, and no other will follow it. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
 
@@ -150,15 +156,36 @@ final class Membership {
     private void seekSuccessor(Connection old) {
         while (isToSeek(old)) {
             try {
-                if (old.isOwedAFarewell) leaveFor(old);
+                if (old.isOwedAFarewell) {
+                    leaveFor(old, openNext().engine, Options.nanos(options.connectTimeout));
+                    closeJoining();
+                }
                 tryToRejoin().join();
             } catch (RuntimeException | Error e) {
-                if (!isToSeek(old)) return;
+                if (!isToSeek(old)) break;
                 closeJoining();
                 Throwable why = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
                 LOG.warn("could not join again, and will go on trying: {}", why.getMessage());
-                Waiter.awaitAlone(gone, REJOIN_PAUSE_NS);
+                Waiter.awaitAlone(ending, REJOIN_PAUSE_NS);
             }
+        }
+        if (ending.isDone() && current.connection == old) seeOff(old);
+    }
+
+    /** T5: a program that connects after the close counts on this, as a successor would. */
+    private void seeOff(Connection last) {
+        try {
+            if (!last.isOwedAFarewell) return;
+            Connection standIn = openAnother();
+            try {
+                leaveFor(last, standIn.engine, LAST_FAREWELL_NS);
+            } finally {
+                standIn.close();
+            }
+        } catch (RuntimeException | Error e) {
+            LOG.warn("program {} could not leave, so its writes may take effect until it expires", current.id, e);
+        } finally {
+            seenOff.complete(null);
         }
     }
 
@@ -175,15 +202,17 @@ final class Membership {
 
     private synchronized Connection openNext() {
         if (!isSeeking) throw CallFuture.exception(Engine.STOPPED);
-        joining = Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
+        joining = openAnother();
         return joining;
     }
 
+    private Connection openAnother() {
+        return Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
+    }
+
     /** T5: only a program that joins after this is sure not to be overtaken by the old one's last writes. */
-    private void leaveFor(Connection old) {
-        Engine standIn = openNext().engine;
+    private void leaveFor(Connection old, Engine standIn, long timeoutNs) {
         CallFuture<Void> left = new CallFuture<>();
-        long timeoutNs = Options.nanos(options.connectTimeout);
         standIn.start(() -> standIn.program.leaveFor(old.engine.program, timeoutNs, left), left);
         try {
             left.join();
@@ -191,7 +220,6 @@ final class Membership {
             if (standIn.whyStopped().kind() != CallFailure.Kind.EXPIRED) throw e;
         }
         old.isOwedAFarewell = false;
-        closeJoining();
     }
 
     private CompletableFuture<Void> tryToRejoin() {
@@ -231,7 +259,10 @@ final class Membership {
     private void end() {
         isSeeking = false;
         Connection last = joining == null ? current.connection : joining;
-        var unused = last.closeAsync().thenRun(() -> {
+        ending.complete(null);
+        CompletableFuture<Void> over = last.closeAsync();
+        if (current.id != 0 && current.connection.isOwedAFarewell) over = CompletableFuture.allOf(over, seenOff);
+        var unused = over.thenRun(() -> {
             if (exitHook != null) exitHook.remove();
             gone.complete(null);
         });

@@ -14,7 +14,9 @@ import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +47,44 @@ class FailedLoopTest {
                 assertTrue(cluster.status().programs().stream().noneMatch(program -> program.id() == id));
             }
         }
+    }
+
+    @Test
+    void itsProgramHasLeftWhenCloseReturns(EmbeddedCluster cluster) {
+        for (var options : List.of(cluster.options().neverRejoin(), cluster.options())) {
+            int id;
+            try (Driftwood heap = Driftwood.connect(options)) {
+                id = heap.programId();
+                var call = HeldLoop.callThatThrows(heap, new OutOfMemoryError("Java heap space"));
+                assertThrows(CompletionException.class, call::join);
+            }
+            assertTrue(cluster.status().programs().stream().noneMatch(program -> program.id() == id));
+        }
+    }
+
+    @Test
+    @KnownBug("write-lands-after-failed-loop-and-close")
+    void itsProgramHasLeftEvenIfTheShortageOutlastsTheClose(EmbeddedCluster cluster) {
+        var isShort = new AtomicBoolean();
+        var inherited = new InheritableThreadLocal<Boolean>() {
+            @Override
+            protected Boolean childValue(Boolean parents) {
+                if (isShort.get()) throw new OutOfMemoryError("unable to create native thread");
+                return parents;
+            }
+        };
+        inherited.set(true);
+        int id;
+        try (Driftwood heap = Driftwood.connect(cluster.options().neverRejoin())) {
+            inherited.remove();
+            id = heap.programId();
+            isShort.set(true);
+            var call = HeldLoop.callThatThrows(heap, new OutOfMemoryError("Java heap space"));
+            assertThrows(CompletionException.class, call::join);
+        } finally {
+            isShort.set(false);
+        }
+        assertTrue(cluster.status().programs().stream().noneMatch(program -> program.id() == id));
     }
 
     @Test
