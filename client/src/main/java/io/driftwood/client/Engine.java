@@ -145,11 +145,12 @@ final class Engine implements Actor {
         return more || !mailbox.sleep();
     }
 
-    /** For work that must not be refused. There is at most one piece for each handle or scope that the caller made. */
+    /** For work that must not be refused. There is at most one piece for each handle, scope or transaction that the caller made. */
     void post(Runnable work) {
         if (!stopped) mailbox.post(work, Integer.MAX_VALUE);
     }
 
+    /** The promise is kept until it completes. Work that has no outcome is for {@link #post}. */
     void start(Runnable call, CallFuture<?> promise) {
         start(call, promise, MAX_WAITING_CALLS);
     }

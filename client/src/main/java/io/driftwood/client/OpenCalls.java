@@ -19,7 +19,7 @@ final class OpenCalls {
     long maxBytes = Long.MAX_VALUE;
 
     /** Counts a request until its call ends, wherever it waits: for the loop, a channel or a shard. False if it does not fit. */
-    boolean makeRoomFor(int requestBytes, CallFuture<?> call) {
+    boolean makeRoomFor(long requestBytes, CallFuture<?> call) {
         if (requestBytes < MIN_COUNTED_BYTES) return true;
         if (bytes.get() > maxBytes) return false;
         bytes.addAndGet(requestBytes);
@@ -33,6 +33,10 @@ final class OpenCalls {
             if (call.ofOutcome() != call) add(call.ofOutcome());
             open.remove(call);
         });
+    }
+
+    int count() {
+        return open.size();
     }
 
     /** Nothing says how far they had got. */

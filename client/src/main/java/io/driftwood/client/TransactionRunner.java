@@ -188,7 +188,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private void withdrawClaim() {
-        if (contender != null) committing.start(contender::leave, new CallFuture<>());
+        if (contender != null) committing.post(contender::leave);
     }
 
     private void commitOnFirstLoop() {
@@ -334,6 +334,8 @@ final class TransactionRunner<T extends @Nullable Object> {
             private final @Nullable Throwable thrown;
 
             private final @Nullable RootChecks roots;
+            /** Gives back its room before the caller can make another commit. */
+            private final CallFuture<Void> answered = new CallFuture<>();
 
             Commit(ChangeSet changes, @Nullable T result, @Nullable Throwable thrown, @Nullable RootChecks roots) {
                 this.changes = changes;
@@ -346,7 +348,8 @@ final class TransactionRunner<T extends @Nullable Object> {
                 wanted = changes;
                 if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
                 if (committing != engine) holder = owner.forCommitOnFirstLoop(tx.borrowed());
-                committing.start(CallListener.Kind.COMMIT, this::begin, this);
+                if (!committing.openCalls.makeRoomFor(changes.writtenBytes(), answered)) failed(OpenCalls.FULL);
+                else committing.start(CallListener.Kind.COMMIT, this::begin, this);
             }
 
             @Override
@@ -379,6 +382,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
             @Override
             void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
+                answered.complete(null);
                 try {
                     if (roots == null) ended(failure);
                     else confirm(roots, failure, this::ended);

@@ -60,6 +60,22 @@ class QueueLimitsTest {
         assertFalse(async.send(object, new byte[10_000]).isDone());
     }
 
+    @Test
+    void commitsThatWaitForBlanksAreBoundedInBytesToo() {
+        stage.heap.engine().openCalls.maxBytes = 100_000;
+        Supplier<CompletableFuture<?>> commit = () -> async.transactOnce(tx -> {
+            Ref holder = tx.declare(Place.onShard(1));
+            tx.define(
+                    holder,
+                    Draft.of().refs(tx.create(Place.onShard(2), Draft.of().bytes(new byte[10_000]))));
+            return CompletableFuture.completedFuture(holder);
+        });
+        for (int i = 0; i < 10; i++) assertFalse(commit.get().isDone());
+        CompletableFuture<?> oneTooMany = commit.get();
+        assertTrue(oneTooMany.isDone());
+        Stage.failure(RefusedException.class, oneTooMany);
+    }
+
     private int megabytesTakenFor(Ref target) {
         byte[] value = new byte[1 << 20];
         for (int taken = 0; ; taken++) {

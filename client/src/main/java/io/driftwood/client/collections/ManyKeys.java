@@ -13,10 +13,12 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** One call on many keys of a map. In a scope it goes through them a round at a time, so that it never fills the client's queues. */
 record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
     private static final int MAX_ROUND_KEYS = 2048;
+    /** Well within what one shard's queue may take, even if the client has many loops. */
+    private static final long FULL_ROUND_BYTES =
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 512);
 
     /** Something with its key, which was encoded before the caller could fill the same array for another. */
     record Keyed<T>(byte[] key, T item) {}
@@ -39,16 +44,20 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
 
     CompletableFuture<Map<K, V>> getAll(Context caller, List<Keyed<K>> keys, ReadPath path) {
         Map<K, V> found = new LinkedHashMap<>();
-        return inRounds(keys.stream().map(each -> map.tree().keyFor(each.key)).toList(), (round, first) -> {
-                    Context context = Parts.forOneCall(caller);
-                    return pace.after(name.readAsync(context, () -> map.reader().readAll(pace, context, round, path)))
-                            .thenAccept(values -> {
-                                for (int i = 0; i < values.size(); i++) {
-                                    Snapshot<V> value = values.get(i);
-                                    if (value != null) found.put(keys.get(first + i).item, value.value());
-                                }
-                            });
-                })
+        return inRounds(
+                        keys.stream().map(each -> map.tree().keyFor(each.key)).toList(),
+                        key -> key.length,
+                        (round, first) -> {
+                            Context context = Parts.forOneCall(caller);
+                            return pace.after(name.readAsync(
+                                            context, () -> map.reader().readAll(pace, context, round, path)))
+                                    .thenAccept(values -> {
+                                        for (int i = 0; i < values.size(); i++) {
+                                            Snapshot<V> value = values.get(i);
+                                            if (value != null) found.put(keys.get(first + i).item, value.value());
+                                        }
+                                    });
+                        })
                 .thenApply(done -> found);
     }
 
@@ -63,7 +72,7 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
         name.joinIfTransaction(caller);
         if (caller instanceof TypedTransaction tx && !writes.isEmpty())
             return map.writer().inTransaction.make(pace, tx, writes).thenRun(() -> {});
-        return inRounds(writes, (round, first) -> {
+        return inRounds(writes, ManyKeys::bytesOf, (round, first) -> {
             Context context = Parts.forOneCall(caller);
             return pace.after(
                     outcomeOf(round.stream().map(write -> put(context, write)).toList(), first > 0));
@@ -88,14 +97,21 @@ record ManyKeys<K, V>(Pace pace, OpenedMap<V> map, Name name) {
                 context, under -> map.writer().write(sideBySide, under, write)));
     }
 
+    private static int bytesOf(EntryWrite<?> write) {
+        return write.key().length + Objects.requireNonNull(write.encoded()).sizeBytes();
+    }
+
     /** @param round is given its items, and the place of the first of them */
     private static <T> CompletableFuture<Void> inRounds(
-            List<T> items, BiFunction<List<T>, Integer, CompletableFuture<Void>> round) {
+            List<T> items, ToIntFunction<T> size, BiFunction<List<T>, Integer, CompletableFuture<Void>> round) {
         CompletableFuture<Void> earlier = Pace.DONE;
-        for (int next = 0; next < items.size(); next += MAX_ROUND_KEYS) {
+        for (int next = 0; next < items.size(); ) {
             int first = next;
-            earlier = earlier.thenCompose(done ->
-                    round.apply(items.subList(first, Math.min(items.size(), first + MAX_ROUND_KEYS)), first));
+            int most = Math.min(items.size(), first + MAX_ROUND_KEYS);
+            for (long bytes = 0; next < most && bytes < FULL_ROUND_BYTES; next++)
+                bytes += size.applyAsInt(items.get(next));
+            List<T> ofRound = items.subList(first, next);
+            earlier = earlier.thenCompose(done -> round.apply(ofRound, first));
         }
         return earlier;
     }

@@ -22,6 +22,14 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return writes.isEmpty() && created.count() == 0;
     }
 
+    /** About how much its writes and new objects take. */
+    public long writtenBytes() {
+        long bytes = 0;
+        for (int i = 0; i < writes.size(); i++) bytes += writes.get(i).minBytes();
+        for (int name = 0; name < created.count(); name++) bytes += created.image(name).length;
+        return bytes;
+    }
+
     /** The objects that it checks or changes. */
     Set<Long> objects() {
         Set<Long> objects = new LinkedHashSet<>();
