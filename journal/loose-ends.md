@@ -69,7 +69,6 @@ An independent check saw both steps on real nodes, though never the failure itse
 
 - **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`, and **seed 266** ("the audit makes no progress", after a salvage) near `284f0825`. Later changes moved both schedules. Neither is traced.
 - **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumes. Why was not traced.
-- **`HandOverTest`'s figure has two modes,** of about 0.9 and 1.0, at the release too. It now sums 12 seeds. What decides the mode is not known.
 - **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
 - **A program's silences on either side of an outage of the directory now add up,** so it might expire though neither lasted a lease. This is from reading.
 - **`OffloadThread` starts lazily,** so a shortage of threads could end a node there. This is from reading.
@@ -78,3 +77,5 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
+- **`MaintenanceTest.aRollingRestartFailsNoCall` failed in the same crowded run as that `TortureTest`,** with "shard 1 is out of reach". Graceful stops had just changed (R10), so this may be more than the load. The nodes' logs were not kept.
+- **`convert undo` may take partly deleted old files for whole ones** where there is no seal. This is from reading.

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by** `CreditTest`, when the record of protocol 10 changed its schedule. It had passed by luck: the release fails it on 2 of 6 seeds. It was not tried on real processes.
+**Found by** `CreditTest`, when the record of protocol 10 changed its schedule. It had passed by luck: the release fails it on 2 of 6 seeds. It was not tried on real processes. An independent check counted 8 failures in 20 cases at the release, and 13 on newer code, which is too few to show or rule out a regression.
 
 **How it showed.** Calls became 50 times as costly under load. Twenty seconds later, terms were still rising, and most calls failed at their deadline.
 

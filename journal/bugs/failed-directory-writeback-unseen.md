@@ -4,7 +4,7 @@
 
 **Found by** an independent check of the fix for [failed-directory-sync-believed](failed-directory-sync-believed.md).
 
-**How it showed.** The log's next file was being filled ahead, with no syncs, when the kernel's writeback of the directory failed. A later sync succeeded, and a power cut took the file.
+**How it showed.** It was only suspected. The directory's block was made unwritable for 42 s while the log's next file was being filled ahead, and the node logged no error. Nothing was lost in three runs, perhaps because a later file rewrote the block.
 
 **Cause.** The name was synced only with the file's last write, long after it was made.
 

@@ -7,22 +7,17 @@ import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X9: one claimant's read overlaps the commit of the one before it. Virtual time counts only the trips that a turn takes. */
 class HandOverTest {
-    @Test
-    void programsThatTakeTurnsAtACounterDoAboutAsMuchAsOne() {
-        int alone = commitsBy(1);
-        int together = commitsBy(16);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void programsThatTakeTurnsAtACounterDoAboutAsMuchAsOne(int seed) {
+        int alone = commitsBy(1, seed);
+        int together = commitsBy(16, seed);
         assertTrue(together >= 0.94 * alone, together + " by many programs, and " + alone + " by one");
-    }
-
-    /** One seed's figure varies by a tenth with any change to the schedule. */
-    private static int commitsBy(int programs) {
-        return IntStream.rangeClosed(1, 12)
-                .map(seed -> commitsBy(programs, seed))
-                .sum();
     }
 
     private static int commitsBy(int programs, int seed) {

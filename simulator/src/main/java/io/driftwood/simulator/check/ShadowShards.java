@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -54,6 +55,9 @@ public final class ShadowShards implements AutoCloseable {
     private ShardObserver watcher = ShardObserver.NONE;
     private BiConsumer<Integer, Shard> afterEachEntry = (_, _) -> {};
     private final Set<Long> freed = new HashSet<>();
+    private final Set<Free> frees = new HashSet<>();
+
+    private record Free(long ref, int entry) {}
 
     /** Those of the cluster on whose data this one was founded. */
     private @Nullable ShadowShards former;
@@ -79,7 +83,14 @@ public final class ShadowShards implements AutoCloseable {
             @Override
             public void freeing(long ref, boolean locally) {
                 freedUnseen.add(ref);
-                if (keepsHistory) freed.add(ref);
+                if (keepsHistory) {
+                    freed.add(ref);
+                    frees.add(new Free(
+                            ref,
+                            Objects.requireNonNull(shadows.get(Refs.shard(ref)))
+                                    .entries
+                                    .size()));
+                }
                 watcher.freeing(ref, locally);
             }
         };
@@ -195,7 +206,7 @@ public final class ShadowShards implements AutoCloseable {
             public void freeing(long ref, boolean locally) {
                 // T7: a founding may give a freed forwarder its slot again, and a member may replay the free after
                 // that.
-                if (compares && contains(ref) && !ShadowShards.this.freed.contains(ref))
+                if (compares && contains(ref) && !frees.contains(new Free(ref, applied.get(Refs.shard(ref)))))
                     world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
                 freed.accept(ref);
             }

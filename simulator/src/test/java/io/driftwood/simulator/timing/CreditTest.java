@@ -64,11 +64,16 @@ class CreditTest {
     /** About half of all seeds fail. */
     @Test
     @KnownBug("costly-flood-deposes-leaders")
-    void norDoesOneOfCallsThatAreThirtyOrFiftyTimesAsCostly() {
+    void norDoesOneOfCallsThatAreFiftyTimesAsCostly() {
         for (int seed = 1; seed <= 16; seed++) {
             assertNoQueueStands(5, 10, seed);
-            assertNoQueueStands(3, 10, seed);
         }
+    }
+
+    @Test
+    @KnownBug("costly-flood-deposes-leaders")
+    void orThirtyTimes() {
+        for (int seed = 1; seed <= 16; seed++) assertNoQueueStands(3, 10, seed);
     }
 
     private static void assertNoQueueStands(int costMs, int cheapPerMs, int seed) {
