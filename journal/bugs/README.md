@@ -355,6 +355,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [behind-splits-mixed-members](behind-splits-mixed-members.md) | members of two releases applied a request differently | fixed |
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
 | [bounded-add-after-append](bounded-add-after-append.md) | an add that was out of bounds was refused as a conflict, for ever | fixed |
+| [bulk-call-refuses-itself](bulk-call-refuses-itself.md) | one `putAll` overran the client's queues on an idle cluster | fixed |
 | [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | **open** |
 | [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) | a worker that caught an unreadable message never got past it | fixed |
 | [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
@@ -364,6 +365,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [close-loses-cancelled-ticket](close-loses-cancelled-ticket.md) | a client closed before it had put a ticket back | fixed |
 | [commit-hangs-behind-late-sends](commit-hangs-behind-late-sends.md) | transactions behind late sends never ended | fixed |
 | [commit-waits-for-its-own-room](commit-waits-for-its-own-room.md) | a commit waited behind a send that needed its messages' room | fixed |
+| [contended-transactions-leak](contended-transactions-leak.md) | each transaction that lost a conflict leaked memory in the client | fixed |
 | [convert-makes-object-a-message](convert-makes-object-a-message.md) | an ordinary object became a message that nobody had sent | fixed |
 | [converted-at-wrong-address](converted-at-wrong-address.md) | a start at a wrong address deleted a converted directory's shards | fixed |
 | [converted-blank-unreadable](converted-blank-unreadable.md) | a blank of format 2 could not be read after the conversion | fixed |
@@ -472,6 +474,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [sponsor-restarts](sponsor-restarts.md) | two graceful restarts beside a dead zone left the directory with no leader | fixed |
+| [staggered-stop-refused](staggered-stop-refused.md) | `convert` refuses sound old data whose nodes were stopped seconds apart | accepted |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
 | [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes makes a transaction lose every attempt | **open** |
@@ -492,6 +495,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
 | [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody takes can keep a consumer from the rest | **open** |
 | [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
+| [waiting-commits-outgrow-heap](waiting-commits-outgrow-heap.md) | commits that create or send filled the Java heap while they waited | fixed |
 | [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | **open** |
 | [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | **open** |
 | [widened-index-stops-writes](widened-index-stops-writes.md) | a program that had widened an indexed number could not write | fixed |
@@ -499,3 +503,4 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [without-cannot-resume](without-cannot-resume.md) | a conversion that left a directory out could not be repeated or undone | fixed |
 | [without-trusts-a-copy](without-trusts-a-copy.md) | convert counted an old copy as a whole voter | fixed |
 | [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | **open** |
+| [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop can land after `close` has returned | **open** |
