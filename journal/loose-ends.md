@@ -79,3 +79,4 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
 - **`MaintenanceTest.aRollingRestartFailsNoCall` failed in the same crowded run as that `TortureTest`,** with "shard 1 is out of reach". Graceful stops had just changed (R10), so this may be more than the load. The nodes' logs were not kept.
 - **`convert undo` may take partly deleted old files for whole ones** where there is no seal. This is from reading.
+- **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. It looks like the slow network that was taken for one, and was not traced.
