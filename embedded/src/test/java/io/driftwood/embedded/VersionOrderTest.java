@@ -1,6 +1,7 @@
 package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -15,6 +16,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +100,17 @@ class VersionOrderTest {
             oldMap.put(old, "k", order);
             assertEquals(new New.Order(1, New.State.OPEN, "rush"), map.get(now, "k"));
         }
+    }
+
+    @Test
+    @KnownBug("older-float-declares-second")
+    void soDoesOneThatHasAFloatForADouble(Driftwood heap) {
+        @HeapName("Scale")
+        record Newer(double kilos) {}
+        @HeapName("Scale")
+        record Older(float kilos) {}
+        Schema.declare(heap, Newer.class);
+        assertDoesNotThrow(() -> Schema.declare(heap, Older.class));
     }
 
     @Test
@@ -189,13 +202,13 @@ class VersionOrderTest {
         @HeapName("Payer")
         record WiderPayer(long number) {}
         @HeapName("Bill")
-        record First(Payer payer, double total) {}
+        record First(Payer payer, long total) {}
         @HeapName("Bill")
-        record Earlier(Payer payer, float total) {}
+        record Earlier(Payer payer, int total) {}
         @HeapName("Bill")
-        record NarrowsAndAdds(LongerPayer payer, float total) {}
+        record NarrowsAndAdds(LongerPayer payer, int total) {}
         @HeapName("Bill")
-        record NarrowsAndWidens(WiderPayer payer, float total) {}
+        record NarrowsAndWidens(WiderPayer payer, int total) {}
 
         Schema.declare(heap, First.class);
         assertThrows(DeclarationException.class, () -> Schema.declare(heap, NarrowsAndAdds.class));

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A later version of a program may add components at the end of a record. Older objects give null, zero or empty for
  * them, and older programs don't see them, but keep them when they write. It may also widen a number, rename a component with {@link HeapName}, or take
- * one out with {@link Retired}. The versions may declare in any order. Any other change is a {@link DeclarationException}.
+ * one out with {@link Retired}. The versions may declare in any order, but a {@code float} must come before its {@code double}.
+ * Any other change is a {@link DeclarationException}.
  */
 public final class Schema {
     private static final int[] NO_FIELDS = {};

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's types that a record can hold and that hold no others, and which of them widen to which. */
@@ -85,6 +86,16 @@ final class SimpleTypes {
         if (before.size() != after.size()) return false;
         for (int i = 0; i < before.size(); i++) if (!isWider(before.get(i), after.get(i))) return false;
         return true;
+    }
+
+    /** Whether the second declaration has a float where the first has a double. */
+    static boolean rounds(String stored, String read) {
+        List<String> before = wordsOf(stored);
+        List<String> after = wordsOf(read);
+        return before.size() == after.size()
+                && IntStream.range(0, before.size())
+                        .anyMatch(i -> before.get(i).equalsIgnoreCase("double")
+                                && after.get(i).equalsIgnoreCase("float"));
     }
 
     /** Each bracket and comma is a word too. */

@@ -89,10 +89,15 @@ final class TypeRegistry {
             return record.fields.size() <= fields.size() && agreesWith(record);
         }
 
-        /** Whether the record may also make them. It must be a later version than the first that was declared, or an earlier one. */
+        /**
+         * Whether the record may also make them. It must be a later version than the first that was declared, or an earlier one. A later
+         * one that has narrowed a number looks like an earlier one, so no number may be narrower in a way that loses digits unnoticed.
+         */
         boolean admits(Entry record) {
             int size = record.fields.size();
             return lists(record)
+                    && IntStream.range(0, size)
+                            .noneMatch(i -> SimpleTypes.rounds(typeIn(fields.get(i)), typeIn(record.fields.get(i))))
                     && ((size >= original && widensTo(record, original))
                             || (size <= original && record.widensTo(this, size)));
         }
@@ -188,6 +193,8 @@ final class TypeRegistry {
             String advice = fits
                     ? "If it was renamed, mark it @HeapName(\"" + nameIn(known) + "\")"
                     : "A number can be widened, and new fields go at the end. To replace it, " + retirement(i);
+            if (SimpleTypes.rounds(typeIn(known), typeIn(wanted)))
+                advice = "A float would lose digits, so declare a double, even in an older version";
             throw conflict(
                     "its field " + (i + 1) + " is '" + known + "' in the heap, but '" + wanted + "' here. " + advice);
         }
