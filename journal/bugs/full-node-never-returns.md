@@ -1,6 +1,6 @@
 # full-node-never-returns: a node whose disk was too small stays out of its groups after the heap has shrunk
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,10 +8,12 @@
 
 **Cause.** A node that can't write counts as absent (`NodeLiveness`), so R9 drops it from its groups, and `Suspensions` takes it back only when it can write. But it can get room only by a smaller copy from a leader, and no leader talks to it any more.
 
-**Fix.** None yet. Keep a suspended node that is heard, but out of room, as a learner that a recovery does not wait for.
+**Fix.** A suspension is lifted while the node is heard, lacks only room, and holds a copy that is a sixteenth larger than the shard now is. It becomes a learner, and is sent the smaller copy as any member is. If it still can't write, it is suspended again.
 
-While the test was written, a node whose whole state was still in its log stayed out even when the data was dropped within the grace period. It said that its setting allowed its next segment no room. That was seen only in the simulator, and is not traced.
+A learner that recoveries do not wait for was the first idea. It would have changed R4, whereas this uses only steps that a returning node takes anyway.
 
-**Tests.** `ShortOfRoomTest.evenAfterTheGracePeriod`, which is expected to fail. The one before it drops the data within the grace period, and passes.
+A node whose whole state was still in its log was once seen to stay out in the simulator, saying that its setting allowed its next segment no room. The test of that case passes.
 
-**Cost.** None.
+**Tests.** `ShortOfRoomTest.evenAfterTheGracePeriod` and `andIfAllOfItsStateIsStillInItsLog`.
+
+**Cost.** While it is a learner, a full restart of that shard waits for the node.

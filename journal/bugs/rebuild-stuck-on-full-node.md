@@ -1,6 +1,6 @@
 # rebuild-stuck-on-full-node: a replica is never rebuilt if the chosen node's disk is full, though another has room
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,10 @@
 
 **Cause.** `PlacementModel` judges room by memory alone, and `PlacementPlanner.repair` replaces only members that are dead or draining. A refused copy reaches `/health`, but never the planner. Drains and balancing choose their targets in the same way.
 
-**Fix.** None yet. Count the disk room that a node reports, and move a learner elsewhere once it has refused its copy for a grace period.
+**Fix.** The planner's test of room now counts the disk that each node reports. A member that has refused its copy for a grace period goes to a node that has room, and more of it, so it can't go to and fro.
 
-**Tests.** `ShortOfRoomTest.orOnceAnotherHas`, which is expected to fail. The one before it frees the chosen node's disk, and passes. The leader's log must have been trimmed: a learner that is sent entries fills its disk, counts as dead, and is replaced.
+That test is stricter than a node's own, since it allows two fifths of the disk whatever the shards' sizes. To insist on it would have stopped repairs that used to work, or put two members on one host. So if no node that is as far from the other members passes it, a repair or a drain tries one anyway. Balancing never does.
 
-**Cost.** None.
+**Tests.** `ShortOfRoomTest.orOnceAnotherHas` and `aNodeWhoseDiskHasRoomIsChosenFirst`.
+
+**Cost.** Members are no longer balanced on to a node whose disk is nearly full.

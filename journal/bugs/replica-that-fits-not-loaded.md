@@ -1,6 +1,6 @@
 # replica-that-fits-not-loaded: a node with several loops and a little less memory waits 30 s to load a replica that fits
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `HostedGroups` gives each loop a part of the memory by its number of shards (`LoopLayout.partOfFound`), whatever their sizes.
 
-**Fix.** None yet. Give all loops one shared limit, or divide by the bytes of each loop's checkpoints and logs. In a trial each loop had the whole limit, and the test passed. That was not kept, since a node could then load several times its memory.
+**Fix.** The loops take from one pool, `RestoreRoom`. To give each the whole limit was tried, and let a node load several times its memory. To divide by the size of each loop's files would be a guess, since a log does not tell how large its state is.
 
-**Tests.** `ShortOfRoomTest.soDoesOneWithTwoLoops`, which is expected to fail. The one before it has one loop, and passes.
+**Tests.** `ShortOfRoomTest.soDoesOneWithTwoLoops`, and `butTwoLoopsTogetherLoadNoMoreThanTheNodeHas`, which fails if each has the whole limit.
 
 **Cost.** None.

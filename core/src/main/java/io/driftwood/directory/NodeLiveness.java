@@ -3,10 +3,12 @@ package io.driftwood.directory;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.MemberStatus.Role;
+import io.driftwood.raft.SmallerCopy;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -44,6 +46,11 @@ public final class NodeLiveness implements NodeObservations {
         @Nullable
         NodeReport report;
 
+        List<TableSize> tables = List.of();
+
+        /** By group: since when it has had no room for a copy. */
+        Map<Integer, Long> refusedAtNs = Map.of();
+
         long atNs;
         long writableAtNs;
         boolean hasBeenWell;
@@ -64,6 +71,8 @@ public final class NodeLiveness implements NodeObservations {
         LastHeartbeat copy() {
             LastHeartbeat copy = new LastHeartbeat();
             copy.report = report;
+            copy.tables = tables;
+            copy.refusedAtNs = refusedAtNs;
             copy.atNs = atNs;
             copy.writableAtNs = writableAtNs;
             copy.inheritedNs = inheritedNs;
@@ -126,6 +135,10 @@ public final class NodeLiveness implements NodeObservations {
     }
 
     public void record(NodeReport report) {
+        record(report, List.of());
+    }
+
+    public void record(NodeReport report, List<TableSize> tables) {
         LastHeartbeat heard = nodes.get(report.node().id());
         if (heard == null) return;
         NodeReport last = heard.report;
@@ -135,6 +148,8 @@ public final class NodeLiveness implements NodeObservations {
         heard.report = report;
         heard.declaredDead = false;
         heard.atNs = clockNs.getAsLong();
+        heard.tables = tables;
+        heard.refusedAtNs = refusals(report, heard);
         if (report.diskProblem().isEmpty()) {
             heard.writableAtNs = heard.atNs;
             heard.hasBeenWell = true;
@@ -146,6 +161,15 @@ public final class NodeLiveness implements NodeObservations {
             if (member.status().role() == Role.LEADER)
                 rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
         }
+    }
+
+    private static Map<Integer, Long> refusals(NodeReport report, LastHeartbeat heard) {
+        Map<Integer, Long> atNs = new HashMap<>();
+        for (MemberReport member : report.members()) {
+            int group = member.status().group();
+            if (member.status().lacksRoomForCopy()) atNs.put(group, heard.refusedAtNs.getOrDefault(group, heard.atNs));
+        }
+        return atNs;
     }
 
     /**
@@ -466,5 +490,42 @@ public final class NodeLiveness implements NodeObservations {
     public long bytes(int shard) {
         MemberReport furthest = mostAdvanced(shard);
         return furthest == null ? 0 : furthest.stats().bytes();
+    }
+
+    @Override
+    public long tableBytes(ShardEntry shard) {
+        MemberReport leader = leader(shard);
+        LastHeartbeat heard = leader == null ? null : nodes.get(leader.node());
+        if (heard == null) return 0;
+        return heard.tables.stream()
+                .filter(size -> size.shard() == shard.id())
+                .mapToLong(TableSize::bytes)
+                .sum();
+    }
+
+    @Override
+    public long tableRoomBytes(NodeEntry node) {
+        return settings.tableBytesOfNode(node.memoryLimitBytes());
+    }
+
+    @Override
+    public @Nullable DiskStats disk(int node) {
+        NodeReport report = report(node);
+        return report == null || report.disk().equals(DiskStats.NONE) ? null : report.disk();
+    }
+
+    @Override
+    public boolean hasRefused(int node, int group) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard != null && heard.atNs - heard.refusedAtNs.getOrDefault(group, heard.atNs) >= settings.graceNs();
+    }
+
+    @Override
+    public boolean needsSmallerCopy(int node, int shard) {
+        NodeReport report = report(node);
+        if (report == null || !isHeard(node) || !SmallerCopy.couldEnd(report.diskProblem())) return false;
+        return members(shard).stream()
+                .anyMatch(member -> member.node() == node
+                        && SmallerCopy.isWorthSending(member.stats().bytes(), bytes(shard)));
     }
 }

@@ -1,6 +1,9 @@
 package io.driftwood.directory;
 
+import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinator has heard from the nodes. It may be wrong, which costs copying and never data. */
 public interface NodeObservations {
@@ -55,5 +58,30 @@ public interface NodeObservations {
     /** The limit that the shard's leader was working to when it last gave its size. */
     default long limitBytes(ShardEntry shard) {
         return shard.limitBytes();
+    }
+
+    /** What the shard's tables take of one member's Java heap, or 0 if that is not known. */
+    default long tableBytes(ShardEntry shard) {
+        return 0;
+    }
+
+    /** M2: what the tables of all the node's members may take. */
+    default long tableRoomBytes(NodeEntry node) {
+        return DirectorySettings.DEFAULT.tableBytesOfNode(node.memoryLimitBytes());
+    }
+
+    /** As last heard, or null. */
+    default @Nullable DiskStats disk(int node) {
+        return null;
+    }
+
+    /** Whether the node has said for a grace period that its disk has no room for the copy of the group that it needs. */
+    default boolean hasRefused(int node, int group) {
+        return false;
+    }
+
+    /** S9. Whether the node lacks only room on its disk, and the shard has become smaller than its copy there. */
+    default boolean needsSmallerCopy(int node, int shard) {
+        return false;
     }
 }

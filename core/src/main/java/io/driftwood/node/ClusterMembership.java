@@ -2,6 +2,7 @@ package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.TableSize;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.gc.coordinator.BroadcastTree;
 import io.driftwood.node.MembershipMessage.AbsenceNews;
@@ -14,6 +15,7 @@ import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.Replaced;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.node.MembershipMessage.SizedHeartbeat;
 import io.driftwood.node.MembershipMessage.StopQuery;
 import io.driftwood.node.MembershipMessage.StopVerdict;
 import io.driftwood.node.MembershipMessage.Unformed;
@@ -218,11 +220,21 @@ final class ClusterMembership {
         Coordinator coordinator = coordinator();
         absences.passOn(coordinator);
         if (coordinator == null) {
-            heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
+            heartbeats.send(this::heartbeat);
         } else {
-            coordinator.heartbeat(report());
+            coordinator.heartbeat(report(), tableSizes());
             onHeartbeatAck(coordinator.term(), self.id());
         }
+    }
+
+    private MembershipMessage heartbeat() {
+        return self.map().protocol() >= SizedHeartbeat.SINCE_PROTOCOL
+                ? new SizedHeartbeat(report(), witness.concerning(self.id()), tableSizes())
+                : new Heartbeat(report(), witness.concerning(self.id()));
+    }
+
+    private List<TableSize> tableSizes() {
+        return self.loops.views().flatMap(view -> view.tableSizes().stream()).toList();
     }
 
     private void onHeartbeatAck(long term, int coordinator) {
@@ -322,7 +334,11 @@ final class ClusterMembership {
             case WrongCluster _, Welcome _, Replaced _ -> {} // They count only from another cluster.
             case Heartbeat heartbeat -> {
                 onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
-                onHeartbeat(from, heartbeat.report());
+                onHeartbeat(from, heartbeat.report(), List.of());
+            }
+            case SizedHeartbeat heartbeat -> {
+                onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
+                onHeartbeat(from, heartbeat.report(), heartbeat.tables());
             }
             case HeartbeatAck ack -> {
                 onWitnessed(ack.coordinator(), ack.witnessed());
@@ -396,13 +412,13 @@ final class ClusterMembership {
         if (itsVersion < self.map().version()) to.send(new MapUpdate(self.identity()).frame());
     }
 
-    private void onHeartbeat(Link from, NodeReport report) {
+    private void onHeartbeat(Link from, NodeReport report, List<TableSize> tables) {
         sendMapIfNewer(from, report.mapVersion());
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
             self.loops.main.redirect(from, Refs.DIRECTORY);
         } else {
-            coordinator.heartbeat(report);
+            coordinator.heartbeat(report, tables);
             absences.tell(report.node().id(), from, coordinator);
             from.send(new HeartbeatAck(
                             coordinator.term(),

@@ -2,7 +2,6 @@ package io.driftwood.node;
 
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeReport.Delays;
-import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Refs;
 import java.util.function.Supplier;
@@ -75,7 +74,7 @@ final class HeartbeatSender {
         dueNs = sentAtNs + Math.max(settings.heartbeatNs(), settings.intervalNs(nodes()) / 4);
     }
 
-    void send(Supplier<Heartbeat> heartbeat) {
+    void send(Supplier<MembershipMessage> heartbeat) {
         if (awaited == self.routes.leader(Refs.DIRECTORY)) self.routes.suspect(Refs.DIRECTORY);
         if (self.routes.leader(Refs.DIRECTORY) == self.id()) self.routes.suspect(Refs.DIRECTORY);
         awaited = self.routes.leader(Refs.DIRECTORY);

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.backup.BackupSource;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Placements;
+import io.driftwood.directory.TableSize;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
 import io.driftwood.directory.coordinator.DirectoryMember;
@@ -87,8 +88,7 @@ final class HostedGroups {
         if (listed != null && listed.memoryLimitBytes() > settings.memoryLimitBytes()) {
             if (self.number() == 0)
                 LOG.info("This node has less memory than before, so it loads only the members that fit");
-            replication.restoreWithin(
-                    (long) (settings.memoryLimitBytes() * self.layout().partOfFound(self.number())), SHED_WAIT_NS);
+            replication.restoreWithin(self.restoreRoom(), SHED_WAIT_NS);
         }
     }
 
@@ -177,6 +177,15 @@ final class HostedGroups {
                     shard == null ? 0 : shard.protocol()));
         }
         return members;
+    }
+
+    List<TableSize> tableSizes() {
+        List<TableSize> sizes = new ArrayList<>();
+        for (MemberStatus status : replication.status()) {
+            Shard shard = status.role() == MemberStatus.Role.LEADER ? shard(status.group()) : null;
+            if (shard != null) sizes.add(new TableSize(status.group(), shard.tableBytes()));
+        }
+        return sizes;
     }
 
     List<ShardTimes> times() {

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.raft.RestoreRoom;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Routes;
@@ -26,6 +27,7 @@ record LoopContext(
         Loop loop,
         Storage storage,
         MemoryBudget budget,
+        RestoreRoom restoreRoom,
         Routes routes,
         IntFunction<@Nullable Link> linkTo,
         Runnable sendNow,

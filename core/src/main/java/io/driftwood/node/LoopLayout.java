@@ -6,7 +6,6 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Refs;
-import java.util.Arrays;
 import java.util.List;
 
 /** Which of a node's loops, and so which log, has each group. It does not change while the node runs, so any loop may ask. */
@@ -50,12 +49,5 @@ final class LoopLayout {
         if (group == Refs.DIRECTORY) return 0;
         if (group < found.length && found[group] != 0) return found[group] - 1;
         return counts.all() - counts.forShards() + group % counts.forShards();
-    }
-
-    /** What part of the shards that were found a loop has. */
-    double partOfFound(int loop) {
-        long all = Arrays.stream(found).skip(1).filter(each -> each != 0).count();
-        long own = Arrays.stream(found).skip(1).filter(each -> each == loop + 1).count();
-        return own == 0 ? 1.0 / counts.forShards() : (double) own / all;
     }
 }

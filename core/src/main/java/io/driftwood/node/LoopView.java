@@ -1,6 +1,7 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.TableSize;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.storage.DiskBudget;
@@ -15,6 +16,9 @@ interface LoopView {
     List<MemberStatus> members();
 
     List<NodeReport.MemberReport> reports();
+
+    /** Of the shards that it leads. */
+    List<TableSize> tableSizes();
 
     /** Changes when something has that the coordinator should hear of without waiting for the next heartbeat. */
     long fingerprint();
@@ -45,6 +49,7 @@ interface LoopView {
         return new Snapshot(
                 mapVersion(),
                 reports(),
+                tableSizes(),
                 fingerprint(),
                 committed(),
                 leadsAny(),
@@ -59,6 +64,7 @@ interface LoopView {
     record Snapshot(
             long mapVersion,
             List<NodeReport.MemberReport> reports,
+            List<TableSize> tableSizes,
             long fingerprint,
             SortedMap<Integer, LogPosition> committed,
             boolean leadsAny,

@@ -9,6 +9,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
+import io.driftwood.raft.RestoreRoom;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.message.Excuse;
 import io.driftwood.routing.NodeRouter;
@@ -116,7 +117,17 @@ final class Loops {
             loop.sendNow();
         };
         main = new NodeLoop(new LoopContext(
-                0, settings, layout, loop, first, memory, ways.routes, ways.linkTo, sendNow, ways.direct.versions()));
+                0,
+                settings,
+                layout,
+                loop,
+                first,
+                memory,
+                new RestoreRoom(settings.memoryLimitBytes()),
+                ways.routes,
+                ways.linkTo,
+                sendNow,
+                ways.direct.versions()));
         for (HostProcess.AddedLoop each : added) {
             int place = others.size();
             others.add(new Peer(

@@ -4,6 +4,7 @@ import io.driftwood.directory.Absences;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeSelector;
+import io.driftwood.directory.TableSize;
 import io.driftwood.node.CommitWitness.Commit;
 import io.driftwood.salvage.Succession;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -67,6 +68,18 @@ sealed interface MembershipMessage extends MessageBody {
         public void write(Writer out) {
             report.write(out.code(MembershipMessageType.HEARTBEAT));
             out.list(witnessed, Commit::write);
+        }
+    }
+
+    /** The same from protocol 10, with the tables of the shards that the node leads. */
+    record SizedHeartbeat(NodeReport report, List<Commit> witnessed, List<TableSize> tables)
+            implements MembershipMessage {
+        static final int SINCE_PROTOCOL = 10;
+
+        @Override
+        public void write(Writer out) {
+            report.write(out.code(MembershipMessageType.SIZED_HEARTBEAT));
+            out.list(witnessed, Commit::write).list(tables, TableSize::write);
         }
     }
 
@@ -186,6 +199,8 @@ sealed interface MembershipMessage extends MessageBody {
             case MAP_UPDATE -> new MapUpdate(ClusterIdentity.read(in));
             case WRONG_CLUSTER -> new WrongCluster(in.string(), in.string());
             case HEARTBEAT -> new Heartbeat(NodeReport.read(in), in.list(Commit::read));
+            case SIZED_HEARTBEAT ->
+                new SizedHeartbeat(NodeReport.read(in), in.list(Commit::read), in.list(TableSize::read));
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32(), in.list(Commit::read));
             case VOTERS_REQUEST -> new VotersRequest(in.i32(), in.i64());
             case VOTERS_REPLY -> new VotersReply(in.i64(), in.ints());

@@ -22,7 +22,8 @@ enum MembershipMessageType implements Coded {
     STOP_VERDICT(13),
     REPLACED(20),
     ABSENCE_NEWS(30),
-    LINK_PROBE(31);
+    LINK_PROBE(31),
+    SIZED_HEARTBEAT(36);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.TableSize;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
 import io.driftwood.founding.FoundingLogs;
@@ -306,6 +307,11 @@ final class NodeLoop implements LoopView {
     @Override
     public List<NodeReport.MemberReport> reports() {
         return groups == null ? List.of() : groups.report();
+    }
+
+    @Override
+    public List<TableSize> tableSizes() {
+        return groups == null ? List.of() : groups.tableSizes();
     }
 
     @Override

@@ -53,6 +53,7 @@ final class OtherLoop implements Actor {
                 loop,
                 storage,
                 budget,
+                ofMain.restoreRoom(),
                 routes,
                 linkTo,
                 exchange.other::flush,

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
@@ -165,15 +164,6 @@ class TableSpaceTest {
             rig.fromOtherShard(MessageType.DELIVER, CommitRequests.decision(DeliveryKind.COMMIT, transaction));
         assertEquals(ClientSession.ROW_BYTES, rig.follower.tableBytes());
         assertEquals(Outcome.OK, run(request(Work.TICKET)));
-    }
-
-    @Test
-    @KnownBug("full-tables-moved")
-    void aNewMemberHoldsNoMoreThanItsNodesShare() {
-        for (int i = 0; i < 500; i++) rig.results(request(Work.TICKET));
-        crowd(SHARE_BYTES);
-        rig.restartFollower();
-        assertTrue(rig.follower.tableBytes() <= SHARE_BYTES);
     }
 
     @Test

@@ -377,9 +377,8 @@ final class Progress {
     /** S9. The entries that would shrink its state need room too, so only a smaller copy can help it. */
     void lacksRoom(NoRoomMessage message) {
         StateMachine machine = applier.machine();
-        long heldBytes = message.checkpointBytes();
-        if (state == State.SNAPSHOT || machine == null || applier.checkpointBytes() >= heldBytes - heldBytes / 16)
-            return;
+        if (state == State.SNAPSHOT || machine == null) return;
+        if (!SmallerCopy.isWorthSending(message.checkpointBytes(), applier.checkpointBytes())) return;
         if (log.checkpointIndex() <= Math.max(message.commitIndex(), matchIndex))
             applier.checkpointer().request();
         else if (applier.checkpointer().ensureLean(machine)) beginSnapshot(log.checkpointIndex());

@@ -122,9 +122,9 @@ public final class Replication {
     }
 
     /** Call it before the first turn, if the node has less memory than when it wrote its disk. See {@link RestoreLimit}. */
-    public void restoreWithin(long memoryBytes, long waitNs) {
+    public void restoreWithin(RestoreRoom room, long waitNs) {
         context.clock().look();
-        restoreLimit = new RestoreLimit(context, memoryBytes, waitNs);
+        restoreLimit = new RestoreLimit(context, room, waitNs);
     }
 
     private Member add(int group) {

@@ -1,6 +1,7 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.config.GroupPlacement;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Map;
  */
 final class RestoreLimit {
     private final RaftContext context;
-    private final long limitBytes;
+    private final RestoreRoom room;
     private final long untilNs;
 
     /** By group. A log does not tell how large its state is, so that is learned by loading it until it is too large. */
@@ -22,9 +23,15 @@ final class RestoreLimit {
     /** By group: what was committed when its member first caught up. */
     private final Map<Integer, Long> caughtUpIndex = new HashMap<>();
 
-    RestoreLimit(RaftContext context, long limitBytes, long waitNs) {
+    /** What this loop has of the room. */
+    private long takenBytes;
+
+    /** All its members have been loaded in full, and stay so. */
+    private boolean isSettled;
+
+    RestoreLimit(RaftContext context, RestoreRoom room, long waitNs) {
         this.context = context;
-        this.limitBytes = limitBytes;
+        this.room = room;
         untilNs = context.nowNs() + waitNs;
     }
 
@@ -36,18 +43,36 @@ final class RestoreLimit {
                 .thenComparing(member -> member.applier().isUnloaded())
                 .thenComparingLong(this::bytes);
         for (Member member : members) measure(member);
-        long roomBytes = limitBytes;
+        List<Member> loaded = takeRoom(members.stream().sorted(firstServed).toList());
         boolean isOver = true;
-        for (Member member : members.stream().sorted(firstServed).toList()) {
-            boolean loads = isNeeded(member) || bytes(member) <= roomBytes;
-            if (loads) roomBytes -= bytes(member);
+        for (Member member : members) {
+            boolean loads = loaded.contains(member);
             if (loads == member.applier().isUnloaded()) {
                 member.note(loads ? "is loaded after all" : "stays on the disk, for want of memory");
                 member.applier().setUnloaded(!loads);
             }
             isOver &= loads && (!member.matters() || hasItsFullSize(member));
         }
-        return !isOver;
+        isSettled |= isOver;
+        // Another loop may be waiting for the room of a member that leaves this one.
+        return !isSettled || context.nowNs() - untilNs < 0;
+    }
+
+    /** Returns the members that have it. */
+    private List<Member> takeRoom(List<Member> inOrder) {
+        while (true) {
+            long freeBytes = room.freeBytes();
+            long wantedBytes = 0;
+            List<Member> loaded = new ArrayList<>();
+            for (Member member : inOrder) {
+                if (!isSettled && !isNeeded(member) && wantedBytes + bytes(member) > freeBytes + takenBytes) continue;
+                wantedBytes += bytes(member);
+                loaded.add(member);
+            }
+            if (!room.take(wantedBytes - takenBytes, freeBytes)) continue;
+            takenBytes = wantedBytes;
+            return loaded;
+        }
     }
 
     /** A member counts as caught up with megabytes still to apply, and those may be what takes the node over its limit. */

@@ -81,6 +81,9 @@ public final class DiskBudget {
     /** A shorter wait for a checkpoint is only back-pressure. */
     private static final long FULL_AFTER_NS = 1_000_000_000;
 
+    /** Coordinators of other releases look for it. */
+    private static final String END_OF_TROUBLE = " MB for checkpoints)";
+
     private final Loop loop;
     private final MeteredDisk disk;
     private final ReserveFile reserveFile;
@@ -370,7 +373,12 @@ public final class DiskBudget {
     String trouble() {
         if (!isFull) return null;
         String limit = allowedBytes() <= availableBytes ? "its `disk` setting is used up" : "No space left on device";
-        return limit + " (it keeps the rest of its " + (limitBytes() >> 20) + " MB for checkpoints)";
+        return limit + " (it keeps the rest of its " + (limitBytes() >> 20) + END_OF_TROUBLE;
+    }
+
+    /** Whether a node's account of its {@link Storage#trouble} is of a disk that works, and can still take a record. */
+    public static boolean isOnlyLackOfRoom(String trouble) {
+        return trouble.endsWith(END_OF_TROUBLE);
     }
 
     /** Call it several times a second, and more often under {@link #pressure}. */

@@ -216,7 +216,7 @@ final class TestNode {
     void restartWithin(long memoryBytes, long waitMs) {
         kill();
         process = new Boot();
-        process.replication.restoreWithin(memoryBytes, waitMs * 1_000_000);
+        process.replication.restoreWithin(new RestoreRoom(memoryBytes), waitMs * 1_000_000);
         place(cluster.placement);
     }
 

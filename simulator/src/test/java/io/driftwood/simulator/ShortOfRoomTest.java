@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +23,8 @@ import io.driftwood.testing.Slow;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 8 and S9: nodes that have less disk or memory than they had. */
 @Slow
@@ -37,17 +40,20 @@ class ShortOfRoomTest extends ThreeNodeCase {
 
     @Test
     void aNodeWhoseDiskIsTooSmallReturnsOnceTheHeapIsEmptied() {
-        assertReturnsIfEmptiedAfter(5 * SECOND);
+        assertReturnsIfEmptiedAfter(5 * SECOND, load());
     }
 
     @Test
-    @KnownBug("full-node-never-returns")
     void evenAfterTheGracePeriod() {
-        assertReturnsIfEmptiedAfter(45 * SECOND);
+        assertReturnsIfEmptiedAfter(45 * SECOND, load());
     }
 
-    private void assertReturnsIfEmptiedAfter(long waitNs) {
-        Scope data = load();
+    @Test
+    void andIfAllOfItsStateIsStillInItsLog() {
+        assertReturnsIfEmptiedAfter(45 * SECOND, allocate());
+    }
+
+    private void assertReturnsIfEmptiedAfter(long waitNs, Scope data) {
         Machine small = restartLastWith(cluster.tuning().withDisk(2240 << 10));
         world.runFor(waitNs);
         assertFalse(requireNonNull(small.node()).health().healthy());
@@ -61,10 +67,23 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("replica-that-fits-not-loaded")
     void soDoesOneWithTwoLoops() {
         cluster.loops(List.of(LoopCounts.of(2)));
         assertLoadsWithLessMemory();
+    }
+
+    @Test
+    void butTwoLoopsTogetherLoadNoMoreThanTheNodeHas() {
+        cluster.loops(List.of(LoopCounts.of(2)));
+        AsyncScope heap = allocate().async();
+        for (int i = 0; i < PAGES / 2; i++)
+            await(heap.allocate(Place.onShard(1), Draft.of().bytes(page())));
+        world.runFor(3 * SECOND);
+        ServerNode node = requireNonNull(
+                restartLastWith(cluster.tuning().withMemory(1600 << 10)).node());
+        world.runFor(15 * SECOND);
+        assertNotEquals(node.loopOf(1), node.loopOf(SHARD));
+        assertNotEquals(node.shard(1) == null, node.shard(SHARD) == null, "either fits, but not both");
     }
 
     private void assertLoadsWithLessMemory() {
@@ -78,22 +97,40 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("rebuild-stuck-on-full-node")
     void orOnceAnotherHas() {
         assertRebuiltWithRoomOn(false);
     }
 
-    private void assertRebuiltWithRoomOn(boolean theChosenNode) {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNodeWhoseDiskHasRoomIsChosenFirst(int full) {
+        List<Machine> spares = loadBesideTwoSpares();
+        spares.get(full).disk().leaveFree(1 << 20);
+        destroyAMember();
+        assertTrue(cluster.membersOf(SHARD).contains(spares.get(1 - full)), cluster::describe);
+    }
+
+    /** Returns once the map has put another in its place. */
+    private void destroyAMember() {
+        Machine member = cluster.membersOf(SHARD).getLast();
+        member.destroy();
+        assertTrue(world.runUntil(() -> !cluster.membersOf(SHARD).contains(member), 60 * SECOND));
+    }
+
+    private List<Machine> loadBesideTwoSpares() {
         cluster.addMachine();
         cluster.addMachine();
         load();
         List<Machine> members = cluster.membersOf(SHARD);
-        List<Machine> spares = cluster.machines().stream()
+        return cluster.machines().stream()
                 .filter(each -> !members.contains(each))
                 .toList();
+    }
+
+    private void assertRebuiltWithRoomOn(boolean theChosenNode) {
+        List<Machine> spares = loadBesideTwoSpares();
         for (Machine spare : spares) spare.disk().leaveFree(1 << 20);
-        members.getLast().destroy();
-        assertTrue(world.runUntil(() -> !cluster.membersOf(SHARD).contains(members.getLast()), 60 * SECOND));
+        destroyAMember();
         world.runFor(5 * SECOND);
         for (Machine spare : spares)
             if (cluster.membersOf(SHARD).contains(spare) == theChosenNode)
@@ -132,11 +169,16 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     /** Fills half of a node's memory, all in one shard. The scope holds it. */
-    private Scope load() {
+    private Scope allocate() {
         Scope scope = connectOnceAtRest().scope();
         for (int i = 0; i < PAGES; i++)
             await(scope.async().allocate(Place.onShard(SHARD), Draft.of().bytes(page())));
-        // Until all of that is in a checkpoint, and the log no longer has it.
+        return scope;
+    }
+
+    /** The same, until all of that is in a checkpoint, and the log no longer has it. */
+    private Scope load() {
+        Scope scope = allocate();
         Ref busy = await(scope.async().allocate(Place.onShard(SHARD), Draft.of().bytes(page())));
         for (int i = 0; i < 3 * PAGES; i++) await(scope.async().setBytes(busy, 0, page()));
         world.runFor(3 * SECOND);

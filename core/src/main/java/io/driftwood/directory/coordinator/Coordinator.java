@@ -10,6 +10,7 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.TableSize;
 import io.driftwood.directory.status.CycleProgress;
 import io.driftwood.directory.status.StatusService;
 import io.driftwood.directory.status.StatusSnapshot;
@@ -191,8 +192,8 @@ public final class Coordinator {
         return group.term();
     }
 
-    public void heartbeat(NodeReport report) {
-        editor.heard(report);
+    public void heartbeat(NodeReport report, List<TableSize> tables) {
+        editor.heard(report, tables);
         slowNodes.heard(report);
     }
 

@@ -9,6 +9,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.TableSize;
 import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.platform.Loop;
@@ -86,8 +87,8 @@ final class MapEditor {
     }
 
     /** Takes a node's heartbeat. */
-    void heard(NodeReport report) {
-        if (admit(report.node())) liveness.record(report);
+    void heard(NodeReport report, List<TableSize> tables) {
+        if (admit(report.node())) liveness.record(report, tables);
     }
 
     /** The task runs once a map with the edit is committed, or the edit has turned out to change nothing. */

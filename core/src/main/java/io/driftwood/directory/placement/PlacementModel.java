@@ -9,6 +9,7 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Site;
@@ -37,6 +38,7 @@ final class PlacementModel {
         final Liveness liveness;
         final long incarnation;
         final int loopsForShards;
+        final NodeRoom room;
         final FailureDomain zone;
         final FailureDomain rack;
         final FailureDomain host;
@@ -56,6 +58,7 @@ final class PlacementModel {
             liveness = seen.stateOf(entry.id());
             incarnation = seen.incarnation(entry.id());
             loopsForShards = seen.loopsForShards(entry.id());
+            room = NodeRoom.of(entry, seen);
         }
 
         int id() {
@@ -81,9 +84,24 @@ final class PlacementModel {
             return incoming < MAX_INCOMING && hasRoomFor(group);
         }
 
-        /** It has none while a left-out copy is in the member's place. */
+        /** As {@link #canTake}, whatever its disk has. */
+        boolean mayTry(GroupModel group) {
+            return incoming < MAX_INCOMING && hasMemoryFor(group);
+        }
+
         boolean hasRoomFor(GroupModel group) {
-            return group.bytes == 0 || freeBytes() >= group.bytes;
+            return hasMemoryFor(group) && room.hasDiskFor(bytesOf(held()), group.bytes);
+        }
+
+        boolean hasMemoryFor(GroupModel group) {
+            if (group.id == Refs.DIRECTORY) return true;
+            return (group.bytes == 0 || freeBytes() >= group.bytes) && room.hasJavaHeapFor(tableBytesWith(group));
+        }
+
+        private long[] tableBytesWith(GroupModel group) {
+            return Stream.concat(held().stream(), Stream.of(group))
+                    .mapToLong(shard -> shard.tableBytes)
+                    .toArray();
         }
 
         long memoryBytes() {
@@ -174,6 +192,7 @@ final class PlacementModel {
         int epoch;
         int heir;
         long bytes;
+        long tableBytes;
         long requestsPerSecond;
         long limitBytes;
 
@@ -302,6 +321,7 @@ final class PlacementModel {
         group.epoch = entry.epoch();
         group.heir = entry.heir();
         group.bytes = seen.bytes(entry.id());
+        group.tableBytes = seen.tableBytes(entry);
         group.requestsPerSecond = seen.requestsPerSecond(entry.id());
         group.limitBytes = entry.limitBytes();
         group.reachBytes = Math.max(group.bytes, Math.max(entry.limitBytes(), seen.limitBytes(entry)));
@@ -366,6 +386,21 @@ final class PlacementModel {
         @Override
         public long bytes(int shard) {
             return seen.bytes(shard);
+        }
+
+        @Override
+        public long tableBytes(ShardEntry shard) {
+            return seen.tableBytes(shard);
+        }
+
+        @Override
+        public long tableRoomBytes(NodeEntry node) {
+            return seen.tableRoomBytes(node);
+        }
+
+        @Override
+        public @Nullable DiskStats disk(int node) {
+            return seen.disk(node);
         }
     }
 

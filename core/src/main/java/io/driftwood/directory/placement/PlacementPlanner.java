@@ -54,6 +54,7 @@ public final class PlacementPlanner {
         planner.dropUnopenable();
         planner.repairDirectory();
         for (GroupModel shard : model.shards) planner.repair(shard);
+        for (GroupModel shard : model.shards) planner.moveRefused(shard);
         for (NodeModel node : model.usable) planner.shed(node);
         MemoryHandover handover = new MemoryHandover(model);
         if (calm) {
@@ -86,7 +87,7 @@ public final class PlacementPlanner {
                 .filter(shard ->
                         shard.open && shard.isLed() && shard.members.stream().anyMatch(NodeModel::isLeaving))
                 .filter(shard -> model.usable.stream()
-                        .noneMatch(node -> !shard.members.contains(node) && node.freeBytes() >= shard.bytes))
+                        .noneMatch(node -> !shard.members.contains(node) && node.hasMemoryFor(shard)))
                 .mapToInt(shard -> shard.id)
                 .toArray();
     }
@@ -97,7 +98,7 @@ public final class PlacementPlanner {
         GroupModel group = id == Refs.DIRECTORY ? model.directory : model.shard(id);
         return model.nodes.stream()
                 .anyMatch(node ->
-                        node.liveness == Liveness.UP && !group.members.contains(node) && node.hasRoomFor(group));
+                        node.liveness == Liveness.UP && !group.members.contains(node) && node.hasMemoryFor(group));
     }
 
     /** The nodes for a group that goes on from its last member: that one's, and others to make three. */
@@ -152,7 +153,7 @@ public final class PlacementPlanner {
 
         if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
         if (leaving == null) return null;
-        NodeModel target = bestTarget(model, group, leaving);
+        NodeModel target = bestEffort(group, leaving);
         if (target != null && isWorthWaiting(group, leaving, target)) return null;
         if (target != null && isStopgap(group, leaving, target)) target = bestStopgap(group, leaving);
         if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group);
@@ -160,6 +161,37 @@ public final class PlacementPlanner {
         model.replace(group, leaving, target);
         steps--;
         return null;
+    }
+
+    /**
+     * If no disk that is as far from the other members is sure to hold this one, one is tried all the same. It may, and its node refuses a
+     * copy that it can't (S9).
+     */
+    private @Nullable NodeModel bestEffort(GroupModel group, @Nullable NodeModel replaced) {
+        NodeModel sure = best(model, group, replaced, node -> group.votes(node) || node.hasRoomFor(group));
+        int sharing = sure == null ? Integer.MAX_VALUE : group.sharing(sure, replaced);
+        return best(
+                model,
+                group,
+                replaced,
+                node -> node.canTake(group) || (node.mayTry(group) && group.sharing(node, replaced) < sharing));
+    }
+
+    /** It goes only to a disk with more room, so that it can't go to and fro between two that refuse it. */
+    private void moveRefused(GroupModel shard) {
+        if (!shard.open || !shard.isLed() || shard.moved || steps == 0) return;
+        NodeModel full =
+                first(shard, node -> node.liveness == Liveness.UP && model.seen.hasRefused(node.id(), shard.id));
+        if (full == null) return;
+        NodeModel target = best(
+                model,
+                shard,
+                full,
+                node -> shard.votes(node)
+                        || (node.hasRoomFor(shard) && node.room.freeDiskBytes() > full.room.freeDiskBytes()));
+        if (target == null || !target.canTake(shard)) return;
+        model.replace(shard, full, target);
+        steps--;
     }
 
     /** Whether the member's whole zone is down, or the repair would put two members in one. */
@@ -189,7 +221,7 @@ public final class PlacementPlanner {
                         .filter(node -> leaving.liveness == Liveness.DEAD ? node.isUsable() : !node.isLeaving())
                         .anyMatch(node -> !group.members.contains(node)
                                 && group.sharing(node, leaving) < sharing
-                                && node.hasRoomFor(group));
+                                && node.hasMemoryFor(group));
     }
 
     /** A node that has come back with less memory than its members take gives them up, the largest first. */
@@ -212,8 +244,9 @@ public final class PlacementPlanner {
         if (model.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR) return null;
         if (!group.members.containsAll(model.usable)) return null;
         return model.nodes.stream()
-                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node) && node.canTake(group))
-                .findFirst()
+                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node))
+                .filter(node -> node.canTake(group) || node.mayTry(group))
+                .min(Comparator.comparing(node -> !node.canTake(group)))
                 .orElse(null);
     }
 
@@ -292,7 +325,7 @@ public final class PlacementPlanner {
             model.remove(shard, shard.members.getLast());
             return;
         }
-        NodeModel target = bestTarget(model, shard, null);
+        NodeModel target = bestEffort(shard, null);
         if (target != null) model.add(shard, target);
     }
 

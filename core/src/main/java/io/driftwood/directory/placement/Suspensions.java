@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
  *   <li>If one zone would have a majority of the rest, members there are suspended too, until it does not.
  *   <li>They are dropped one at a time, from whichever zone has the most, so that no zone has a majority on the way.
  *   <li>A suspension ends when the node is heard again. It has kept its copy, and rejoins as a learner.
+ *   <li>It is lifted, until the member votes again, for a node whose disk is full of a state that has shrunk since. Only a smaller copy
+ *       can give it room, and only a learner is sent one.
  * </ol>
  */
 final class Suspensions {
@@ -43,7 +45,12 @@ final class Suspensions {
 
     static void assign(PlacementModel model) {
         model.directory.suspended = new Suspensions(model, model.directory).choose();
-        for (GroupModel shard : model.shards) if (shard.open) shard.suspended = new Suspensions(model, shard).choose();
+        for (GroupModel shard : model.shards) {
+            if (!shard.open) continue;
+            shard.suspended = IntStream.of(new Suspensions(model, shard).choose())
+                    .filter(node -> shard.votes(model.node(node)) || !model.seen.needsSmallerCopy(node, shard.id))
+                    .toArray();
+        }
     }
 
     private int[] choose() {
