@@ -1,18 +1,15 @@
 package io.driftwood.client;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** A future that knows whether its caller has taken its value, or has chained something to it that will. */
 final class AwaitedFuture<T> extends UnracedFuture<T> {
-    private volatile boolean isTaken;
     private volatile boolean isChained;
 
     /** The task runs however the future ends, and does not count as waiting for it. */
     AwaitedFuture(Runnable onEnd) {
         var unused = whenComplete((value, failure) -> onEnd.run());
+        stages.clear();
         isChained = false;
     }
 
@@ -27,12 +24,7 @@ final class AwaitedFuture<T> extends UnracedFuture<T> {
 
     /** Whether it has failed, or has any other value than this very one. To ask does not count as taking it. */
     boolean hasEndedWithout(T value) {
-        return isDone() && (isCompletedExceptionally() || super.join() != value);
-    }
-
-    private T taken(T value) {
-        isTaken = true;
-        return value;
+        return isDone() && (isCompletedExceptionally() || peek() != value);
     }
 
     /**
@@ -43,26 +35,6 @@ final class AwaitedFuture<T> extends UnracedFuture<T> {
     public boolean cancel(boolean mayInterruptIfRunning) {
         isChained = false;
         return super.cancel(mayInterruptIfRunning);
-    }
-
-    @Override
-    public T join() {
-        return taken(super.join());
-    }
-
-    @Override
-    public T get() throws InterruptedException, ExecutionException {
-        return taken(super.get());
-    }
-
-    @Override
-    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-        return taken(super.get(timeout, unit));
-    }
-
-    @Override
-    public T getNow(T valueIfAbsent) {
-        return isDone() ? join() : valueIfAbsent;
     }
 
     /** Every stage that is chained to it is made by this. */
@@ -76,6 +48,6 @@ final class AwaitedFuture<T> extends UnracedFuture<T> {
     @Override
     public CompletableFuture<T> toCompletableFuture() {
         isChained = true;
-        return this;
+        return super.toCompletableFuture();
     }
 }

@@ -13,6 +13,9 @@ public final class Message {
     private final View body;
     final Access.Acknowledge lease;
 
+    /** Whether anybody has asked what is in it. */
+    volatile boolean isRead;
+
     Message(HandleOwner owner, HeldMessage held) {
         body = new View(owner, Refs.NULL, 0, held.image(), 0, ReadPath.NONE);
         lease = held.acknowledgement();
@@ -33,20 +36,21 @@ public final class Message {
 
     /** All its fields, if it was sent as a {@link Draft}. It has no handle of its own. */
     public View view() {
+        isRead = true;
         return body;
     }
 
     public byte[] bytes() {
-        return body.bytesCount() == 0 ? ClientCall.NO_BYTES : body.getBytes(0);
+        return view().bytesCount() == 0 ? ClientCall.NO_BYTES : view().getBytes(0);
     }
 
     public int refCount() {
-        return body.refCount();
+        return view().refCount();
     }
 
     /** One of its references, in the order that they were sent. */
     public @Nullable Ref ref(int index) {
-        return body.getRef(index);
+        return view().getRef(index);
     }
 
     public List<@Nullable Ref> refs() {
@@ -57,15 +61,15 @@ public final class Message {
 
     /** The same message, to be sent again. */
     public Draft asDraft() {
-        Draft draft = Draft.of(body.type(), body.refCount(), body.longCount(), body.bytesCount());
-        for (int field = 0; field < body.refCount(); field++) draft.setRef(field, body.getRef(field));
-        for (int field = 0; field < body.longCount(); field++) draft.setLong(field, body.getLong(field));
-        for (int field = 0; field < body.bytesCount(); field++) draft.setBytes(field, body.getBytes(field));
-        return body.isImmutable() ? draft.immutable() : draft;
+        Draft draft = Draft.of(view().type(), view().refCount(), view().longCount(), view().bytesCount());
+        for (int field = 0; field < view().refCount(); field++) draft.setRef(field, view().getRef(field));
+        for (int field = 0; field < view().longCount(); field++) draft.setLong(field, view().getLong(field));
+        for (int field = 0; field < view().bytesCount(); field++) draft.setBytes(field, view().getBytes(field));
+        return view().isImmutable() ? draft.immutable() : draft;
     }
 
     @Override
     public String toString() {
-        return "a message with " + refCount() + " references";
+        return "a message with " + body.refCount() + " references";
     }
 }

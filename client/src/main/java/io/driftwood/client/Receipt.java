@@ -4,6 +4,7 @@ import io.driftwood.client.internal.channels.HeldMessage;
 import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.common.CallFailure;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** T2: a message that no commit is to acknowledge, until its caller takes it or the loop gives it back. Whichever comes first is final. */
@@ -51,24 +52,30 @@ final class Receipt implements HeldMessages.Recipient {
     DriftwoodException setAside(@Nullable Throwable cause, long timeoutNs) {
         int attempt = Math.min(leased.acknowledgement().attempt(), MIN_ASIDE_SECONDS.length);
         long minNs = TimeUnit.SECONDS.toNanos(MIN_ASIDE_SECONDS[Math.max(1, attempt) - 1]);
-        HandleOwner aside = keepFor(Math.max(minNs, timeoutNs));
-        if (aside.isClosed()) return CallFuture.exception(HandleOwner.CLOSED);
-        ResultHandles handles = new ResultHandles(scope);
-        handles.add(aside);
-        return new UnreadableMessageException(new Message(aside, leased), cause, () -> {
-            if (take() != null) throw UnreadableMessageException.takenTooLate();
-            handles.handOver();
-        });
+        Supplier<Message> take = keepFor(Math.max(minNs, timeoutNs), scope);
+        return take == null ? CallFuture.exception(HandleOwner.CLOSED) : new UnreadableMessageException(cause, take);
     }
 
-    /** Returns the lease's new owner, which is closed if the scope has closed too soon. */
-    HandleOwner keepFor(long asideNs) {
+    /**
+     * Returns what takes the message, or null if the scope has closed too soon. Its handles then join the heir, or outlast it if that
+     * has closed.
+     */
+    @Nullable
+    Supplier<Message> keepFor(long asideNs, HandleOwner heir) {
         HandleOwner aside = HandleOwner.scoped(engine);
         engine.post(() -> engine.program.heldMessages().pass(leased, aside.rootSet, this));
         // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
         if (scope.isClosed()) giveBackUnlessTaken(aside);
         else engine.afterUnrefused(asideNs).whenDone((none, stopped) -> giveBackUnlessTaken(aside));
-        return aside;
+        if (aside.isClosed()) return null;
+        ResultHandles handles = new ResultHandles(heir);
+        handles.add(aside);
+        Message message = new Message(aside, leased);
+        return () -> {
+            if (take() != null) throw UnreadableMessageException.takenTooLate();
+            handles.handOver();
+            return message;
+        };
     }
 
     private void giveBackUnlessTaken(HandleOwner aside) {

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * T1: the handles in a call's result, until its caller has them. One may be an object's last reference, and the scope may close while the
@@ -39,5 +40,9 @@ final class ResultHandles {
         isAskedFor = true;
         holders.forEach(scope::adoptResult);
         holders.clear();
+    }
+
+    static boolean mayBeIn(@Nullable Object result) {
+        return !(result == null || result instanceof Boolean || result instanceof Number || result instanceof String);
     }
 }

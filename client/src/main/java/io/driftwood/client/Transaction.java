@@ -353,6 +353,8 @@ public final class Transaction {
      * Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. A
      * cancel that returns false has come too late, and the body must then {@code join} the future and deal with its message.
      * So must one that cancels or times out a chained stage, unless an earlier one, such as a {@code thenAccept}, has ended with no value.
+     * So must one that neither reads the message nor returns it, if the receive is composed or combined into another future, or a
+     * stage that was to get the message has failed or has yet to end.
      */
     public CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
         synchronized (readings) {
@@ -541,20 +543,20 @@ public final class Transaction {
 
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
     @Nullable
-    ChangeSet end(boolean keepsChanges) {
+    ChangeSet end(boolean keepsChanges, @Nullable Object result) {
         synchronized (readings) {
-            ChangeSet changes = gatherChanges(keepsChanges);
+            ChangeSet changes = gatherChanges(keepsChanges, result);
             if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
             return changes;
         }
     }
 
-    private @Nullable ChangeSet gatherChanges(boolean keepsChanges) {
+    private @Nullable ChangeSet gatherChanges(boolean keepsChanges, @Nullable Object result) {
         // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
         if (readings.hasEnded) readings.noteLaterInstant();
         boolean acknowledges = !readings.hasEnded && keepsChanges;
         readings.hasEnded = true;
-        if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
+        if (received != null && acknowledges) writes.all.addAll(received.acknowledgements(result));
         else if (received != null) readings.addUnproven(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || workspace.created.count() > 0)) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");

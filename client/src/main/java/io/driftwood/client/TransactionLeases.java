@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ final class TransactionLeases {
     private static final String NOT_AWAITED = "a transaction's body returned, and had neither taken the result of a"
             + " receiveAsync nor cancelled it in time. Its message would be acknowledged unseen. If cancel returns false,"
             + " or a stage that is chained to the future is cancelled or times out, join the future";
+    private static final String NOT_SEEN =
+            "a transaction's body returned, and nothing shows that it had the message of a"
+                    + " receiveAsync: a stage that waited for it may have failed or timed out. Read the message in the body, or"
+                    + " join the receive's future";
 
     private final HandleOwner scope;
     private final Engine engine;
@@ -49,7 +54,7 @@ final class TransactionLeases {
 
     private List<HeldMessage> leased = List.of();
     private Set<OfAttempt.Receiving> waiting = Set.of();
-    private Map<Access.Acknowledge, Aside> setAside = Map.of();
+    private Map<Access.Acknowledge, Supplier<Message>> setAside = Map.of();
     private volatile Pause pause = Pause.NONE;
 
     /** The same for every wait, and not only those for the first message. */
@@ -65,15 +70,6 @@ final class TransactionLeases {
         long totalNs(Engine engine) {
             if (sinceNs == untilNs) return earlierNs;
             return earlierNs + Math.min(engine.deadline(0) - sinceNs, untilNs - sinceNs);
-        }
-    }
-
-    /** An unreadable message's lease. Its handles are the attempt's, so the holder is needed only until it is taken. */
-    private record Aside(Receipt receipt, HandleOwner holder) {
-        boolean take() {
-            boolean isInTime = receipt.take() == null;
-            holder.close();
-            return isInTime;
         }
     }
 
@@ -150,7 +146,7 @@ final class TransactionLeases {
         private final Map<Access.Acknowledge, Receiving> offers = new LinkedHashMap<>();
 
         private final Map<Access.Acknowledge, LeasedMessage<?>> callersOwn = new LinkedHashMap<>();
-        private boolean hasBodyReturned;
+        private boolean hasBodyEnded;
 
         OfAttempt(HandleOwner owner) {
             this.owner = owner;
@@ -197,7 +193,7 @@ final class TransactionLeases {
                 value = requireNonNull(read.apply(message));
             } catch (Throwable failure) {
                 if (!DriftwoodException.isFailureOfACall(failure))
-                    throw new UnreadableMessageException(message, failure, receiving::handOver);
+                    throw new UnreadableMessageException(failure, receiving::handOver);
                 receiving.isRefused = true;
                 serveWaiting();
                 throw failure;
@@ -216,7 +212,7 @@ final class TransactionLeases {
          * When the body has returned. A message can come between the body's last look and this, so a receive that the body has left
          * open is an error whether or not one has. To release such a message instead could make the body's changes twice.
          */
-        Collection<Access> acknowledgements() {
+        Collection<Access> acknowledgements(@Nullable Object bodysResult) {
             synchronized (TransactionLeases.this) {
                 for (LeasedMessage<?> lease : callersOwn.values())
                     if (lease.released.get())
@@ -228,10 +224,11 @@ final class TransactionLeases {
                     if (hasEnded && result.isCompletedExceptionally()) continue;
                     if (!hasEnded || !result.isAwaited()) throw new BadArgumentException(NOT_AWAITED);
                     HeldMessage message = receiving.message;
-                    if (message != null && !receiving.hasDeclined() && !receiving.isWithheld)
-                        all.add(message.acknowledgement());
+                    if (message == null || receiving.hasDeclined() || receiving.isWithheld) continue;
+                    if (!receiving.wasSeen(bodysResult)) throw new BadArgumentException(NOT_SEEN);
+                    all.add(message.acknowledgement());
                 }
-                hasBodyReturned = true;
+                hasBodyEnded = true;
                 receives.forEach(Receiving::setAsideIfUnread);
                 return all;
             }
@@ -244,6 +241,7 @@ final class TransactionLeases {
         List<Access> giveUp() {
             for (Receiving receiving : receives) receiving.result.cancel(false);
             synchronized (TransactionLeases.this) {
+                hasBodyEnded = true;
                 return Stream.concat(callersOwn.keySet().stream(), offers.keySet().stream())
                         .<Access>map(Access.ExpectLease::new)
                         .toList();
@@ -274,7 +272,9 @@ final class TransactionLeases {
             boolean isWithheld;
 
             volatile boolean isRefused;
-            private @Nullable Aside aside;
+
+            /** Takes the message once the body has returned without it. */
+            private @Nullable Supplier<Message> aside;
 
             Receiving(HandleOwner from, long channel) {
                 this.channel = channel;
@@ -302,18 +302,30 @@ final class TransactionLeases {
             void setAsideIfUnread() {
                 HeldMessage unread = message;
                 if (unread == null || !isWithheld || hasDeclined()) return;
-                aside = setAside.computeIfAbsent(unread.acknowledgement(), lease -> {
-                    Receipt receipt = new Receipt(from, unread);
-                    return new Aside(receipt, receipt.keepFor(timeLeftNs()));
-                });
+                HandleOwner heir = engine == engine.first ? scope : from;
+                aside = setAside.computeIfAbsent(
+                        unread.acknowledgement(), lease -> new Receipt(from, unread).keepFor(timeLeftNs(), heir));
             }
 
-            void handOver() {
+            Message handOver() {
                 synchronized (TransactionLeases.this) {
-                    if (isWithheld && hasBodyReturned && (aside == null || !aside.take()))
-                        throw UnreadableMessageException.takenTooLate();
+                    if (aside != null) return aside.get();
+                    if (isWithheld && hasBodyEnded) throw UnreadableMessageException.takenTooLate();
                     isWithheld = false;
+                    return offer.orElseThrow();
                 }
+            }
+
+            boolean wasSeen(@Nullable Object bodysResult) {
+                return offer.orElseThrow().isRead
+                        || result.hasArrived(bodysResult)
+                        || is(bodysResult)
+                        || (bodysResult instanceof List<?> several
+                                && several.stream().anyMatch(this::is));
+            }
+
+            private boolean is(@Nullable Object value) {
+                return offer.equals(value) || offer.orElseThrow() == value;
             }
 
             private void ended() {

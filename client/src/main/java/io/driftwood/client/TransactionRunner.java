@@ -213,11 +213,6 @@ final class TransactionRunner<T extends @Nullable Object> {
         attempt.await(returned);
     }
 
-    /** An attempt holds all that it has read, which should not wait for the JVM's collector without need. */
-    private static boolean mayHaveHandles(@Nullable Object result) {
-        return !(result == null || result instanceof Boolean || result instanceof Number || result instanceof String);
-    }
-
     private final class Attempt implements OpenBodies.Body {
         private final HandleOwner owner = scope.forAttempt();
         private final Transaction tx =
@@ -249,7 +244,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         @Override
         public void abandon(Throwable why) {
-            tx.end(false);
+            tx.end(false, null);
             settle(outcome, null, why);
         }
 
@@ -267,7 +262,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             Throwable thrown = unwrap(wrapped);
             ChangeSet changes;
             try {
-                changes = tx.end(thrown == null);
+                changes = tx.end(thrown == null, value);
             } catch (BadArgumentException | OutOfBoundsException | LeaseEndedException wrong) {
                 bodyEnded(null, wrong);
                 return;
@@ -490,7 +485,8 @@ final class TransactionRunner<T extends @Nullable Object> {
                 if (!(failure instanceof ConflictException)) withdrawClaim();
                 if (!retries) leases.releaseAll();
                 if (failure != null) owner.fail();
-                else if (!mayHaveHandles(value)) scope.adopt(owner);
+                // An attempt holds all that it has read, which should not wait for the JVM's collector without need.
+                else if (!ResultHandles.mayBeIn(value)) scope.adopt(owner);
                 else if (handles == null) scope.adoptResult(owner);
                 else handles.add(owner);
                 if (failure == null) tx.committed();

@@ -1,16 +1,28 @@
 package io.driftwood.client;
 
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's receive, or a stage that follows from one. It refuses to be raced against another future, since the loser's
  * message would be acknowledged with nobody having used it.
  */
 abstract class UnracedFuture<T> extends CompletableFuture<T> {
+    final Queue<UnracedFuture<?>> stages = new ConcurrentLinkedQueue<>();
+    volatile boolean isTaken;
+
+    /** Whether another future's stage waits for it. Nothing tells whether that one's function runs. */
+    volatile boolean isUntraceable;
+
     /** This, or a stage that follows from it, is about to be ended from outside, as by a cancel or a timeout. */
     abstract void onStageGivenUp();
 
@@ -22,7 +34,58 @@ abstract class UnracedFuture<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new Later<>(this);
+        Later<U> stage = new Later<>(this);
+        stages.add(stage);
+        return stage;
+    }
+
+    @Override
+    public CompletableFuture<T> toCompletableFuture() {
+        isUntraceable = true;
+        return this;
+    }
+
+    /** Whether its value is known, on every way that it took, to have been joined, returned by the body, or used up by a function. */
+    final boolean hasArrived(@Nullable Object bodysResult) {
+        if (!isDone() || isCompletedExceptionally()) return false;
+        T value = peek();
+        if (isTaken || value == bodysResult || !mayHoldMessage(value)) return true;
+        return !isUntraceable && !stages.isEmpty() && stages.stream().allMatch(stage -> stage.hasArrived(bodysResult));
+    }
+
+    private static boolean mayHoldMessage(@Nullable Object value) {
+        return ResultHandles.mayBeIn(value)
+                && !(value instanceof Enum || value instanceof Ref || value instanceof View);
+    }
+
+    /** To ask does not count as taking it. */
+    final T peek() {
+        return super.join();
+    }
+
+    private T taken(T value) {
+        isTaken = true;
+        return value;
+    }
+
+    @Override
+    public T join() {
+        return taken(super.join());
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        return taken(super.get());
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        return taken(super.get(timeout, unit));
+    }
+
+    @Override
+    public T getNow(T valueIfAbsent) {
+        return isDone() ? join() : valueIfAbsent;
     }
 
     /** One that has ended never runs its function. */
@@ -36,7 +99,7 @@ abstract class UnracedFuture<T> extends CompletableFuture<T> {
         /** One that has ended with no value has used the message up, and passes nothing on. */
         @Override
         void onStageGivenUp() {
-            if (!isDone() || isCompletedExceptionally() || join() != null) source.onStageGivenUp();
+            if (!isDone() || isCompletedExceptionally() || peek() != null) source.onStageGivenUp();
         }
 
         @Override

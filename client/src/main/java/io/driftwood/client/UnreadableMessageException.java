@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,7 @@ public final class UnreadableMessageException extends WrongTypeException {
     private static final String STAYS =
             "a message cannot be read, and stays in its channel unless it is taken from this exception: ";
 
-    private final transient Message message;
-    private final transient Runnable take;
+    private final transient Supplier<Message> take;
 
     /** For a message that has left its channel. */
     public UnreadableMessageException(Message message, @Nullable Throwable cause) {
@@ -21,17 +21,16 @@ public final class UnreadableMessageException extends WrongTypeException {
 
     /** @param hasLeftChannel whether the message has been acknowledged. If not, its lease is the caller's to end */
     public UnreadableMessageException(Message message, @Nullable Throwable cause, boolean hasLeftChannel) {
-        this(message, cause, hasLeftChannel, "a message was received, and cannot be read: ", () -> {});
+        this(cause, hasLeftChannel, "a message was received, and cannot be read: ", () -> message);
     }
 
-    UnreadableMessageException(Message message, @Nullable Throwable cause, Runnable take) {
-        this(message, cause, false, STAYS, take);
+    UnreadableMessageException(@Nullable Throwable cause, Supplier<Message> take) {
+        this(cause, false, STAYS, take);
     }
 
     private UnreadableMessageException(
-            Message message, @Nullable Throwable cause, boolean hasLeftChannel, String words, Runnable take) {
+            @Nullable Throwable cause, boolean hasLeftChannel, String words, Supplier<Message> take) {
         super(words + cause, hasLeftChannel);
-        this.message = message;
         this.take = take;
         initCause(cause);
     }
@@ -41,11 +40,11 @@ public final class UnreadableMessageException extends WrongTypeException {
      * by the call that threw: a plain receive acknowledges it at once, a transaction by its commit, and a lease when it is told to.
      *
      * @throws LeaseEndedException if it has gone back to its channel. After a plain receive that takes the scope's deadline, and at
-     *     least five seconds. After a transaction's body has caught this and returned, it happens at the transaction's deadline
+     *     least five seconds. After a transaction's body has caught this and returned, it happens at the transaction's deadline.
+     *     After a body has thrown, it happens at once
      */
     public Message taken() {
-        take.run();
-        return message;
+        return take.get();
     }
 
     static LeaseEndedException takenTooLate() {

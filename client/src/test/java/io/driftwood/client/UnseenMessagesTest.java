@@ -181,4 +181,48 @@ class UnseenMessagesTest extends ChannelCase {
                 receive -> receive.thenAccept(message -> {}).thenCompose(none -> new CompletableFuture<Void>()));
         expect("ACKNOWLEDGE 2");
     }
+
+    private CompletableFuture<Object> returning(
+            Function<CompletableFuture<Optional<Message>>, CompletableFuture<Object>> chain) {
+        var transaction = scope.async().transact(tx -> chain.apply(tx.receiveAsync(channel, MINUTE)));
+        stage.reply(expect("LEASE"), leased(2));
+        return transaction;
+    }
+
+    @Test
+    void aMessageStaysIfWhatItWasCombinedWithFailsAndTheBodyCatchesThat() {
+        var read = CompletableFuture.failedFuture(new IllegalStateException());
+        assertGivesBack(returning(
+                receive -> receive.thenCombine(read, (message, view) -> view).exceptionally(failure -> false)));
+    }
+
+    @Test
+    void orIfAllOfTimesOutWhileItsStageWaitsForAnExecutor() {
+        assertGivesBack(
+                timedOutAt(receive -> CompletableFuture.allOf(receive.thenAcceptAsync(message -> {}, queued -> {}))));
+    }
+
+    private static <T> CompletableFuture<T> composed(CompletableFuture<T> receive) {
+        return CompletableFuture.completedFuture(0).thenCompose(read -> receive);
+    }
+
+    @Test
+    void oneThatIsReadInAnotherFuturesStageIsAcknowledged() {
+        var unused = returning(receive ->
+                composed(receive).thenApply(message -> message.orElseThrow().refCount()));
+        expect("ACKNOWLEDGE 2");
+    }
+
+    @Test
+    void soIsOneThatTheBodyReturnsUnread() {
+        var unused = returning(receive -> composed(receive).thenApply(message -> List.of(message.orElseThrow())));
+        expect("ACKNOWLEDGE 2");
+    }
+
+    @Test
+    void andOneThatTheReceivesOwnStageHasOnlyCounted() {
+        var unused = returning(
+                receive -> composed(receive.thenApply(Optional::isPresent)).thenApply(List::of));
+        expect("ACKNOWLEDGE 2");
+    }
 }

@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.LeaseEndedException;
 import io.driftwood.client.LeasedMessage;
+import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -46,6 +48,7 @@ class JobsTest {
 
     record Paid(long amount) {}
 
+    private final Schema ownSchema;
     private final TypedScope scope;
     private final TypedScope hasty;
     private final Ref payments;
@@ -53,9 +56,9 @@ class JobsTest {
     private final Handle<Account> account;
 
     JobsTest(Driftwood heap) {
-        Schema schema = Schema.declare(heap, Payment.class, Paid.class);
-        scope = schema.in(heap.scope(PATIENCE));
-        hasty = schema.in(heap.scope(Duration.ofSeconds(5)));
+        ownSchema = Schema.declare(heap, Payment.class, Paid.class);
+        scope = ownSchema.in(heap.scope(PATIENCE));
+        hasty = ownSchema.in(heap.scope(Duration.ofSeconds(5)));
         payments = scope.raw().openChannel(Place.onShard(1), 1000);
         receipts = scope.raw().openChannel(Place.onShard(2), 1000);
         account = scope.allocate(Place.onShard(3), Account.class, new Account(0));
@@ -240,7 +243,6 @@ class JobsTest {
     }
 
     @Test
-    @KnownBug("foreign-stage-is-acknowledged")
     void aMessageStaysIfAnotherFuturesStageThatWaitedForItTimesOut() throws Exception {
         scope.send(payments, new Paid(7));
         scope.raw()
@@ -255,5 +257,30 @@ class JobsTest {
                 .handle((_, _) -> true)
                 .join();
         assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, Duration.ofSeconds(1)));
+    }
+
+    @Test
+    void aMessageThatIsTakenAfterItsCommitHasFailedAndItsScopeHasClosedCanBePassedOn() {
+        sendPayments(1);
+        Ref stock = scope.raw().allocate(Draft.of().longs(0));
+        List<UnreadableMessageException> caught = new ArrayList<>();
+        try (TypedScope brief = ownSchema.scope()) {
+            assertThrows(
+                    OutOfBoundsException.class,
+                    () -> brief.update(tx -> {
+                        caught.add(assertThrows(
+                                UnreadableMessageException.class, () -> tx.receive(payments, Paid.class, PATIENCE)));
+                        tx.raw().add(stock, 0, 5, 0, 1);
+                    }));
+        }
+        scope.raw().send(payments, caught.getLast().taken().asDraft());
+        assertTrue(payOne());
+        assertFalse(payOne());
+    }
+
+    @Test
+    void aMessageWhoseExceptionHasEscapedTheBodyCanNoLongerBeTaken() {
+        scope.send(payments, new Paid(7));
+        assertThrows(LeaseEndedException.class, assertThrows(UnreadableMessageException.class, this::payOne)::taken);
     }
 }
