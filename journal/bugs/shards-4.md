@@ -1,6 +1,6 @@
 # shards-4: migration made objects of a healthy shard depend on one that was down
 
-**Status.** Open. A move to a shard that is down is now called off. That a moved object needs its birthplace is the design, and stays.
+**Status.** Open. A move to a shard that is down is now called off. A moved object is found through any running member of its birthplace, but still needs one.
 
 **Found by** review.
 
@@ -10,6 +10,8 @@
 
 **Fix.** A leader logs `CALL_OFF` for the moves to a shard that has answered for none in 3 s, or longer for a large object. The object thaws. Its references are copied and pinned until the destination has answered `DROP`, since that may have saved the body. Those copies may pass a full shard's limit by a thirty-second, up to 8 MiB ([tester-moves-1](tester-moves-1.md)). A source with no room even then leaves the object frozen, which `FullShardMovesTest` has as a known bug. To find a moved object without its birthplace would take a second index of all moves, on other nodes, or rewriting every reference to it. That was not tried.
 
+Rule T8 lets any member give a committed forwarder as a hint. A program asks once the shard has been silent for 0.6 s, and then sends its reads, and the writes that have not left, after the object. A write that has left may have run before the move, so it stays unknown. Two traps were seen while it was designed. A search took a second arrival at an empty place as proof that the object was gone, which a member that is behind could cause. And after a salvage such a member may have a forwarder that has since been relinked. To ask every other shard for the id was considered for a birthplace with no member, but each failed read would then be a broadcast and a scan.
+
 Two fixes for the full source were tried. Each thawed the object, and each brought a worse bug, so neither was kept.
 
 - **No bound on the copies.** They took the room that is kept for messages which go back, and such a message was refused, so it could be lost (T2). A shard could also come to twice its limit.
@@ -18,6 +20,6 @@ Two fixes for the full source were tried. Each thawed the object, and each broug
 
 To refuse such a move at its start would keep wide objects from ever leaving a full shard, and was not built.
 
-**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. `FullShardMovesTest` has a test that each of the two failed fixes breaks. On real processes the write that was always refused is now done, and the read is still refused.
+**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. `FullShardMovesTest` has a test that each of the two failed fixes breaks. On real processes the write that was always refused is now done, and so is the read.
 
-**Cost.** Protocol and log: one stage and one record. A move across an outage of over 3 s is now refused, where it used to wait.
+**Cost.** Protocol and log: one stage and one record, and two messages in protocol 10. A move across an outage of over 3 s is now refused, where it used to wait.

@@ -1,15 +1,17 @@
-# stuck-moves-block-others: moves that wait for a dead shard block migrations between healthy ones
+# stuck-moves-block-others: moves that waited for a dead shard blocked migrations between healthy ones
 
-**Status.** Open.
+**Status.** Fixed, once protocol 10 is in force.
 
 **Found by** an independent check.
 
 **How it showed.** 128 objects had migrated away from a shard, which then lost its majority. A program moved them on, between two working shards. Every other migration between those two was then refused, at "the limit of 128 migrations".
 
-**Cause.** A second move is reported as made once its copy is saved. It then waits for the birthplace to shorten its forwarder, and `OutgoingMigrations.start` still counts it against its destination. From reading, one such move also blocks the rest after 4,096 others, and so do called-off moves to eight dead shards.
+**Cause.** A second move waits for the birthplace to shorten its forwarder, and `OutgoingMigrations.start` still counted it against its destination. One such move also blocked the rest after 4,096 others, and so did called-off moves to eight dead shards.
 
-**Fix.** None yet. Count a move against the shard that it is waiting for, and refuse a second move while its birthplace is silent. A trial of the first half passed the test. It was not kept: it leaves the other two limits, and it changes what a log record does, so it must wait for a version of the protocol.
+**Fix.** A move counts against the shards that it needs next. The destination keeps a pinned copy until it is told otherwise, so the source's oldest move is the oldest that may yet be saved. Four moves may wait for each shard, however many wait for others.
 
-**Tests.** `StrandedObjectsTest.norDoMany`, which is expected to fail. The one before it moves only ten, and passes.
+A first trial changed only the count, and was not kept, since it left the other two limits. To unpin before shortening was considered too. But the next move's compare-and-set could then reach the birthplace first, and the chain of forwarders would never shorten.
 
-**Cost.** None.
+**Test.** `StrandedObjectsTest.norDoMany` and `norDoesOneHoweverManyFollowIt`, and `RequestLimitsTest.migrations`.
+
+**Cost.** It changes what a record does. From one shard, only 128 objects of one other birthplace move at a time.

@@ -97,6 +97,10 @@ public final class CycleState {
         return opening;
     }
 
+    public boolean isFull() {
+        return !opening && !partial;
+    }
+
     public Bitmap markRoots() {
         return markRoots;
     }

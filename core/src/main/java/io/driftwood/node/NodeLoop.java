@@ -21,6 +21,7 @@ import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -30,6 +31,8 @@ import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.FenceMessage;
+import io.driftwood.wire.message.GetHintsMessage;
+import io.driftwood.wire.message.HintsMessage;
 import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.TermCheckMessage;
@@ -159,6 +162,7 @@ final class NodeLoop implements LoopView {
                     SHORTCUT,
                     MOVE,
                     MOVE_ACK,
+                    CENSUS,
                     DELIVER,
                     DELIVER_ACK,
                     INQUIRE,
@@ -183,7 +187,14 @@ final class NodeLoop implements LoopView {
         if (coordinator != null) {
             if (!witnesses.turnAway(group(group), header, from)) coordinator.fromProgram(type, program, from, body);
         } else if (keys == null || forDirectory) redirect(from, group);
+        else if (type == MessageType.GET_HINTS) giveHints(group, from, GetHintsMessage.read(body));
         else programToShard(type, group, header, keys, from, body);
+    }
+
+    private void giveHints(int group, Link to, GetHintsMessage asked) {
+        if (groups == null || !(groups.replication.machineOnLoop(group) instanceof Shard shard)) return;
+        Forwardings found = shard.hintsFor(asked.refs());
+        if (found.pairs().length > 0) to.send(new HintsMessage(found).frame(new Writer(), group));
     }
 
     private void programToShard(

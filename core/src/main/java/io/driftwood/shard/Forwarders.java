@@ -11,6 +11,9 @@ final class Forwarders {
     private final Heap heap;
     private final ShardCollector collector;
 
+    /** Whether some may lead to copies that have no ids, until a {@link MigrantCensus} has ended. It is replicated. */
+    boolean needsCensus;
+
     Forwarders(Heap heap, ShardCollector collector) {
         this.heap = heap;
         this.collector = collector;

@@ -32,6 +32,10 @@ final class FoundingState {
         return cluster == foundedCluster && phase != FoundingPhase.DROP;
     }
 
+    boolean hasRelinkedIn(long foundedCluster) {
+        return cluster == foundedCluster && (phase == FoundingPhase.SURVEY || phase == FoundingPhase.OPEN);
+    }
+
     boolean isPruning() {
         return phase == FoundingPhase.PRUNE;
     }

@@ -4,11 +4,13 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.RequestFailure;
+import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.agrona.collections.LongArrayList;
 
 /** T4: this shard's side of other shards' migrations. Each source is an exactly-once client of it. */
 final class IncomingMigrations {
@@ -28,7 +31,7 @@ final class IncomingMigrations {
     private final TreeMap<Integer, Source> sources = new TreeMap<>();
 
     private static final class Source {
-        /** Moves below this are over. A late SAVE for one would make a copy that nobody ever unpins. */
+        /** Moves below this are past their SAVE. A late SAVE for one would make a copy that nobody ever unpins. */
         long oldest;
 
         final TreeMap<Long, Arrival> arrivals = new TreeMap<>();
@@ -64,11 +67,10 @@ final class IncomingMigrations {
         long id = move.id();
         Source source = sources.computeIfAbsent(shard, _ -> new Source());
         source.oldest = Math.max(source.oldest, move.oldest());
-        while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
-            // Still pinned only if the source has lost the move, and so only during a founding.
-            unpin(source, source.arrivals.firstKey(), false);
-            source.arrivals.pollFirstEntry();
-        }
+        var over = source.arrivals.headMap(source.oldest);
+        // Before copies had ids, one of these was still pinned only if the source had lost the move, in a founding.
+        if (!copiesHaveIds.getAsBoolean()) for (long lost : List.copyOf(over.keySet())) unpin(source, lost, false);
+        over.values().removeIf(arrival -> !arrival.pinned());
         switch (move.stage()) {
             case SAVE -> {
                 if (id < source.oldest || source.arrivals.containsKey(id)) return;
@@ -80,6 +82,10 @@ final class IncomingMigrations {
             case SHORTEN -> {
                 var shortcut = MoveMessage.Shortcut.read(in);
                 forwarders.shorten(shortcut.home(), shortcut.from(), shortcut.to());
+            }
+            case PROVE -> {
+                Arrival arrival = source.arrivals.get(id);
+                if (arrival != null) accept(arrival);
             }
             case UNPIN -> unpin(source, id, true);
             case DROP -> {
@@ -155,6 +161,18 @@ final class IncomingMigrations {
         Arrays.sort(copies);
         pinned().filter(arrival -> Arrays.binarySearch(copies, arrival.copy()) >= 0)
                 .forEach(this::accept);
+    }
+
+    /** T7. A copy that is moving on may have left with no id, so its birthplace must ask again. */
+    void applyCensus(Forwardings found) {
+        LongArrayList copies = new LongArrayList();
+        found.forEach((_, copy) -> copies.addLong(copy));
+        acceptForwarded(copies.toLongArray());
+        found.forEach((id, copy) -> {
+            int slot = Refs.slot(copy);
+            boolean isHere = heap.contains(copy) && !heap.isFrozen(slot) && forwarders.targetOf(copy) == Refs.NULL;
+            if (isHere && heap.origin(slot) == Refs.NULL) heap.setOrigin(slot, id);
+        });
     }
 
     /** No move may be under way anywhere, and no cycle. */

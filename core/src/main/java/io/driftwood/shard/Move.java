@@ -20,7 +20,9 @@ final class Move {
         /** The destination is to unpin the copy. */
         UNPIN(2),
         /** The move is off. The destination is to unpin any copy that it has, and to save none. */
-        DROP(3);
+        DROP(3),
+        /** T7: the destination is to give the copy its id. No move is at this stage: it is asked beside SHORTEN. */
+        PROVE(4);
 
         private static final Codes<Stage> CODES = Codes.of(Stage.class);
 
@@ -49,6 +51,9 @@ final class Move {
     /** At DROP it is no copy, but an object of this shard that has the references of the body that was sent. Or null, if that had none. */
     long copy;
 
+    /** Whether the destination has answered a PROVE. */
+    boolean isProven;
+
     /** Not replicated: whether this leader has asked, when first, and when and whom last. */
     boolean asked;
 
@@ -76,6 +81,16 @@ final class Move {
     /** The shard that the current stage is addressed to. */
     int peer() {
         return stage == Stage.SHORTEN ? Refs.shard(home) : destination;
+    }
+
+    /** Whether the object is a forwarder. */
+    boolean isCommitted() {
+        return stage == Stage.SHORTEN || stage == Stage.UNPIN;
+    }
+
+    /** Whether it is waiting for that shard, or is to do so next. */
+    boolean needs(int shard) {
+        return peer() == shard || (stage == Stage.SAVE && Refs.shard(home) == shard);
     }
 
     void write(Writer out) {

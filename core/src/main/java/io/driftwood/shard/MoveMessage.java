@@ -28,13 +28,14 @@ record MoveMessage(int source, long id, Move.Stage stage, long oldest) implement
         return new MoveMessage(in.u16(), in.i64(), Move.Stage.read(in), in.i64());
     }
 
-    /** Checks what comes after it, so that nothing in the log is malformed. */
-    void checkRest(Reader in) {
-        if (stage == Move.Stage.SAVE) {
-            ObjectLayout.skip(in);
-            if (in.hasMore()) in.skip(Long.BYTES);
-        }
+    /** Checks what comes after it, so that nothing in the log is malformed. Returns whether it is a SAVE with an id. */
+    boolean checkRest(Reader in) {
         if (stage == Move.Stage.SHORTEN) Shortcut.read(in);
+        if (stage != Move.Stage.SAVE) return false;
+        ObjectLayout.skip(in);
+        if (!in.hasMore()) return false;
+        in.skip(Long.BYTES);
+        return true;
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on. */
 final class OutgoingMigrations {
@@ -25,6 +26,9 @@ final class OutgoingMigrations {
 
     /** So that one unreachable destination cannot take every place. */
     private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
+
+    /** So many may wait for each shard even when those that are down have taken every place. */
+    private static final int FEW_MOVES = 4;
 
     private final Heap heap;
     private final ShardCollector collector;
@@ -53,14 +57,14 @@ final class OutgoingMigrations {
 
     /** Step 1. Returns the number of the move. The request ends in BUSY if too many are under way. */
     long start(int slot, long home, int destination) {
-        long sameWay = moves.values().stream()
-                .filter(move -> move.destination == destination)
-                .count();
-        if (moves.size() == MAX_MOVES) throw RequestFailure.busy(Limit.MIGRATIONS);
-        if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
-        // M2: the destination remembers every move since the oldest, which a third shard that is down can hold up.
-        long oldest = oldestTo(destination);
-
+        if (copiesHaveIds.getAsBoolean()) {
+            checkRoom(move -> move.needs(destination), FEW_MOVES);
+            if (!heap.isLocal(home)) checkRoom(move -> move.needs(Refs.shard(home)), FEW_MOVES);
+        } else {
+            checkRoom(move -> move.destination == destination, 0);
+        }
+        // M2: the destination remembers every move since the oldest that it may yet be asked to save.
+        long oldest = oldestTo(destination, Move.Stage.SAVE);
         if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
             throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
         long id = ++started;
@@ -74,9 +78,31 @@ final class OutgoingMigrations {
         return id;
     }
 
+    private void checkRoom(Predicate<Move> goesSameWay, int reserved) {
+        long sameWay = moves.values().stream().filter(goesSameWay).count();
+        if (moves.size() >= MAX_MOVES && sameWay >= reserved) throw RequestFailure.busy(Limit.MIGRATIONS);
+        if (sameWay >= MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
+    }
+
+    /** The number of the latest move. */
+    long started() {
+        return started;
+    }
+
+    boolean haveEndedThrough(long id) {
+        return moves.floorKey(id) == null;
+    }
+
+    boolean needsProof(Move move) {
+        return copiesHaveIds.getAsBoolean() && move.stage == Move.Stage.SHORTEN && !move.isProven;
+    }
+
     MoveOutcome outcomeOf(long id) {
         Move move = moves.get(id);
         if (move != null && move.stage == Move.Stage.SAVE) return MoveOutcome.UNDER_WAY;
+        // T7: until the destination knows of the commit, the object would be lost with this shard.
+        if (move != null && copiesHaveIds.getAsBoolean() && move.isCommitted() && !move.isProven)
+            return MoveOutcome.UNDER_WAY;
         return id <= started ? failed.outcomeOf(id) : MoveOutcome.FORGOTTEN;
     }
 
@@ -91,7 +117,7 @@ final class OutgoingMigrations {
     }
 
     void writeQuestion(Move move, Writer out) {
-        new MoveMessage(heap.shard(), move.id, move.stage, oldestTo(move.peer())).frame(out, move.peer());
+        new MoveMessage(heap.shard(), move.id, move.stage, oldestTo(move.peer(), move.stage)).frame(out, move.peer());
         switch (move.stage) {
             case SAVE -> {
                 heap.copyImage(Refs.slot(move.object), out);
@@ -102,19 +128,26 @@ final class OutgoingMigrations {
         }
     }
 
-    /** The destination may forget moves below this (R5). Zero says nothing. */
-    long oldestTo(int destination) {
-        for (Move move : moves.values()) if (move.destination == destination) return move.id;
+    /**
+     * The destination may forget moves below this (R5). Zero says nothing. A SAVE with an id passes over the moves that are saved,
+     * since a shard that takes it keeps their copies pinned.
+     */
+    private long oldestTo(int destination, Move.Stage asked) {
+        boolean passesSaved = asked == Move.Stage.SAVE && copiesHaveIds.getAsBoolean();
+        for (Move move : moves.values())
+            if (move.destination == destination && !(passesSaved && move.isCommitted())) return move.id;
         return 0;
     }
 
     boolean awaits(MoveAckMessage ack) {
         Move move = moves.get(ack.id());
-        return move != null && move.stage == ack.stage();
+        return move != null && (ack.stage() == Move.Stage.PROVE ? !move.isProven : move.stage == ack.stage());
     }
 
     void applyAnswer(MoveAckMessage ack) {
         Move move = moves.get(ack.id());
+        if (move != null && ack.stage() == Move.Stage.PROVE)
+            move.isProven = copiesHaveIds.getAsBoolean() && move.isCommitted();
         if (move == null || move.stage != ack.stage()) return;
         // Q3: until now the frozen body held what the absent shard was told of.
         if (collector.boundary().lacksShard(ack.sender())) collector.forgetBoundary();
@@ -210,12 +243,14 @@ final class OutgoingMigrations {
 
     void write(Writer out) {
         out.i64(started).list(moves.values(), Move::write);
+        if (copiesHaveIds.getAsBoolean()) for (Move move : moves.values()) out.bool(move.isProven);
         failed.write(out);
     }
 
     void read(Reader in) {
         started = in.i64();
         for (Move move : in.list(Move::read)) moves.put(move.id, move);
+        if (copiesHaveIds.getAsBoolean()) for (Move move : moves.values()) move.isProven = in.bool();
         failed.read(in);
     }
 }

@@ -41,6 +41,10 @@ enum RecordKind implements Coded {
     DISOWN(41),
     /** A list of the copies whose moves a founding has proved, by finding a forwarder to each. */
     FORWARDED(42),
+    /** The body of a CENSUS frame, at the shard that it was sent to. */
+    CENSUS(50),
+    /** Every copy that this shard's forwarders lead to has its id. */
+    CENSUS_ENDED(51),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
     PROTOCOL(30),
     /** The {@link ShardSettings} for the records that follow. */

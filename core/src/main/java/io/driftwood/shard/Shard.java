@@ -14,6 +14,8 @@ import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
@@ -24,6 +26,7 @@ import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.ProgramHeader;
@@ -81,6 +84,17 @@ public final class Shard implements StateMachine {
     /** Takes the body of a frame from another shard. A member that does not lead ignores it. */
     public void fromNode(MessageType type, Link from, Reader body) {
         if (leader != null) leader.receive(type, from, body);
+    }
+
+    /** T8. Any member may answer, but for an id that a salvage may have relinked in entries which it has yet to apply. */
+    public Forwardings hintsFor(long[] refs) {
+        ClusterMap map = context.routes().map();
+        boolean hasRelinked = state.founding.hasRelinkedIn(map.cluster());
+        return new Forwardings(LongStream.of(refs)
+                .filter(ref -> hasRelinked || !map.ancestry().isFromBeforeALoss(ref))
+                .filter(ref -> state.forwarders.targetOf(ref) != Refs.NULL)
+                .flatMap(ref -> LongStream.of(ref, state.forwarders.targetOf(ref)))
+                .toArray());
     }
 
     /** Looks for what points to these objects, and answers later. A member that does not lead never answers. */
@@ -219,6 +233,8 @@ public final class Shard implements StateMachine {
             case ROOT_COMMAND -> state.roots.protection.apply(RootCommand.read(record));
             case RELINK -> state.founding.relink(record, state);
             case FORWARDED -> state.incoming.acceptForwarded(record.longs());
+            case CENSUS -> state.incoming.applyCensus(CensusMessage.read(record).forwarders());
+            case CENSUS_ENDED -> state.forwarders.needsCensus = false;
             case DISOWN -> state.founding.disown(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {

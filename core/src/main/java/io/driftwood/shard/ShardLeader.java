@@ -20,6 +20,7 @@ import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.InquireMessage;
@@ -65,6 +66,7 @@ final class ShardLeader {
     private final StuckMoves stuckMoves;
 
     private final FoundingSteps founding;
+    private final MigrantCensus census;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -112,6 +114,7 @@ final class ShardLeader {
         this.stuckMoves = new StuckMoves(state, log, startNs);
 
         this.founding = new FoundingSteps(state, log, context);
+        this.census = new MigrantCensus(state, log, context);
         this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
@@ -151,7 +154,8 @@ final class ShardLeader {
             case SHORTCUT -> inbox.add(body, frame -> collector.receiveShortcuts(ShortcutMessage.read(frame), frame));
             case MOVE -> {
                 MoveMessage move = MoveMessage.read(peek);
-                move.checkRest(peek);
+                // T7: by the earlier version's rules its id would be dropped, and its oldest would unpin copies.
+                if (move.checkRest(peek) && !state.copiesHaveIds()) return;
                 if (log.admitsWaiter(Priority.SMALL) && log.add(RecordKind.MOVE, body))
                     log.afterApply(() -> acknowledge(from, move));
             }
@@ -164,7 +168,12 @@ final class ShardLeader {
             case STEP -> founding.asked(from, StepMessage.read(peek));
             case PROBE -> founding.probed(from, ProbeMessage.read(peek));
             case RELINK -> founding.relink(from, RelinkMessage.read(peek));
-            case PROBE_ACK -> founding.answered(ProbeAckMessage.read(peek));
+            case CENSUS -> census.told(from, CensusMessage.read(peek), body);
+            case PROBE_ACK -> {
+                var ack = ProbeAckMessage.read(peek);
+                founding.answered(ack);
+                census.answered(ack);
+            }
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case CONVOY -> handler.convoyCame(ConvoyMessage.read(peek));
             case DELIVER -> arrivals.receive(from, body);
@@ -227,6 +236,7 @@ final class ShardLeader {
         arrivals.endTurn();
         deliveries.endTurn();
         lockMonitor.endTurn();
+        census.endTurn();
         if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());
         log.flush();
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
@@ -255,6 +265,7 @@ final class ShardLeader {
     boolean slice() {
         if (founding.isDormant()) return false;
         boolean worked = founding.slice();
+        worked |= census.slice();
         worked |= inbox.slice();
         worked |= collector.slice();
         return handler.referrers.slice() || worked || handler.isBehind();
@@ -306,12 +317,21 @@ final class ShardLeader {
         state.outgoing.writeQuestion(move, out);
         Link link = routes.toLeader(move.peer());
         if (link != null) link.send(out);
+        if (state.outgoing.needsProof(move)) prove(move);
         out.reset(MAX_IDLE_BYTES);
         if (!move.asked) move.firstAskedAtNs = nowNs;
         move.asked = true;
         move.askedAtNs = nowNs;
         move.repeatAtNs = nowNs + waitNs;
         move.recipient.sent(routes, move.peer());
+    }
+
+    /** T7. The UNPIN would do, but that waits for the object's birthplace, which may be down. */
+    private void prove(Move move) {
+        new MoveMessage(state.heap.shard(), move.id, Move.Stage.PROVE, 0).frame(out, move.destination);
+        Link link = routes.toLeader(move.destination);
+        if (link != null) link.send(out);
+        if (move.asked) routes.sendToOthers(move.destination, out);
     }
 
     /** For the peers that are late; and less often once they have been late for longer than a failover takes. */

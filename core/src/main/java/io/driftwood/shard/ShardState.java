@@ -80,8 +80,8 @@ final class ShardState implements RootProvider {
         prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator, locks, space);
         forwarders = new Forwarders(heap, collector);
-        outgoing = new OutgoingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);
-        incoming = new IncomingMigrations(heap, collector, mutator, forwarders, () -> protocol >= 10);
+        outgoing = new OutgoingMigrations(heap, collector, mutator, forwarders, this::copiesHaveIds);
+        incoming = new IncomingMigrations(heap, collector, mutator, forwarders, this::copiesHaveIds);
         peers = new Peers(id);
         roots = new NamedRoots(id, pins, peers, locks, claims, collector.barrier());
         parts = new ShardParts(
@@ -117,13 +117,20 @@ final class ShardState implements RootProvider {
         spoken.checkCanRead(version);
         check(version >= protocol, "U3: a shard never goes back to an earlier version");
         if (!hasSettings() && version >= ShardSettings.SINCE_PROTOCOL) gaps.inherit(heap, mutator.limitBytes());
+        boolean hadIds = copiesHaveIds();
         protocol = version;
+        if (!hadIds && copiesHaveIds()) forwarders.needsCensus = heap.objects() > 0;
         if (hasSettings()) adopt(settings);
     }
 
     /** U3: whether the version in force has {@link ShardSettings}, and the shares and charges that came with them. */
     boolean hasSettings() {
         return protocol >= ShardSettings.SINCE_PROTOCOL;
+    }
+
+    /** T7 began with this version. */
+    boolean copiesHaveIds() {
+        return protocol >= 10;
     }
 
     void adopt(ShardSettings next) {
@@ -188,6 +195,7 @@ final class ShardState implements RootProvider {
         roots.protection.write(out.next());
         outgoing.write(out.next());
         incoming.write(out.next());
+        if (copiesHaveIds()) out.next().bool(forwarders.needsCensus);
         sessions.write(out);
         peers.write(out.next());
         roots.delegated.write(out.next());
@@ -214,6 +222,7 @@ final class ShardState implements RootProvider {
         roots.protection.read(in);
         outgoing.read(in);
         incoming.read(in);
+        forwarders.needsCensus = copiesHaveIds() && in.bool();
         sessions.read(in);
         peers.read(in);
         roots.delegated.read(in);

@@ -5,16 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.GcCommand;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
@@ -84,13 +89,96 @@ class RelinkingTest {
     }
 
     @Test
-    @KnownBug("salvage-loses-unproven-migrant")
     void oneThatMigratedBeforeTheUpgradeIsOffered() {
         long copy = arrive(1);
         send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
         upgrade();
+        assertTrue(takesId(remote(1), copy));
+        assertTrue(takesId(remote(2), copy), "a later forwarder is answered, and changes nothing");
         salvage(NONE, OTHER);
         assertEquals(Map.of(remote(1), copy), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    void oneThatIsMovingOnWithNoIdLeavesItsBirthplaceToAskAgain() {
+        long copy = arrive(1);
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        migrate(copy, remote(1));
+        upgrade();
+        assertFalse(takesId(remote(1), copy));
+    }
+
+    @Test
+    void afterTheUpgradeAShardNamesTheMigrantsThatWereBornThereAndNotThoseThatPassedThrough() {
+        long born = rig.allocate();
+        rig.setRoot(born);
+        long passing = arrive(1);
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        migrate(born, born);
+        migrate(passing, remote(1));
+        assertEquals(2, rig.acknowledgeMoves());
+        upgrade();
+        rig.restartFollower();
+        rig.failOver();
+        rig.settle();
+        assertEquals(List.of(), censusAfterCycle(1));
+
+        CensusMessage first = censusAfterCycle(2).getFirst();
+        assertArrayEquals(new long[] {born, Rig.REMOTE}, first.forwarders().pairs());
+        send(new ProbeAckMessage(Rig.OTHER_SHARD, first.token(), new long[] {born}));
+
+        send(new ProbeAckMessage(Rig.OTHER_SHARD, censusAfterCycle(3).getFirst().token(), new long[0]));
+        rig.failOver();
+        for (int cycle = 4; cycle <= 7; cycle++) assertEquals(List.of(), censusAfterCycle(cycle));
+    }
+
+    @Test
+    void aMoveIsNotReportedUntilItsDestinationKnowsOfTheCommit() {
+        upgrade();
+        long object = rig.allocate();
+        long move = migrate(object, object);
+        send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, Rig.REMOTE));
+        assertEquals(MoveOutcome.UNDER_WAY, outcomeOf(move));
+        send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.UNPIN, Rig.REMOTE));
+        assertEquals(MoveOutcome.MADE, outcomeOf(move));
+    }
+
+    @Test
+    void aSecondMoveIsProvenWhileItWaitsForTheBirthplaceAndLaterMovesLeaveItPinned() {
+        upgrade();
+        long copy = arrive(1);
+        send(new MoveMessage(Rig.OTHER_SHARD, 2, Move.Stage.DROP, 2));
+        assertTrue(rig.follower.hasTransitPins());
+        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.PROVE, 0));
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(remote(1), copy), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
+    void aMemberGivesNoHintThatASalvageMayYetOverrule() {
+        upgrade();
+        long[] moved = {rig.allocate()};
+        migrate(moved[0], moved[0]);
+        rig.acknowledgeMoves();
+        assertArrayEquals(
+                new long[] {moved[0], Rig.REMOTE}, rig.follower.hintsFor(moved).pairs());
+        salvage(THIS, NONE);
+        assertArrayEquals(new long[0], rig.follower.hintsFor(moved).pairs());
+        offers(FoundingPhase.RELINK);
+        assertTrue(relinks(moved[0], remote(1)));
+        send(new StepMessage(++step, FoundingPhase.SURVEY));
+        assertArrayEquals(
+                new long[] {moved[0], remote(1)}, rig.follower.hintsFor(moved).pairs());
+    }
+
+    @Test
+    @KnownBug("salvage-loses-unproven-migrant")
+    void aShardThatHasGoneBackRelinksAnIdWhoseSlotHasAnEarlierObject() {
+        upgrade();
+        long earlier = rig.allocate();
+        salvage(THIS, NONE);
+        offers(FoundingPhase.RELINK);
+        assertTrue(relinks(earlier + 1, remote(2)) && rig.follower.contains(earlier));
     }
 
     @Test
@@ -154,9 +242,8 @@ class RelinkingTest {
     private long arrive(int move) {
         Writer body = new Writer();
         new MoveMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, 0).write(body);
-        rig.fromOtherShard(
-                MessageType.MOVE,
-                body.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Refs.NULL).i64(remote(move)));
+        body.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Refs.NULL);
+        rig.fromOtherShard(MessageType.MOVE, rig.leader.protocol() >= 10 ? body.i64(remote(move)) : body);
         return MoveAckMessage.read(sent(MessageType.MOVE_ACK).getLast()).copy();
     }
 
@@ -179,6 +266,28 @@ class RelinkingTest {
     private boolean relinks(long id, long copy) {
         send(new RelinkMessage(Rig.OTHER_SHARD, step, 1, new long[] {id}, new long[] {copy}));
         return ProbeAckMessage.read(sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
+    }
+
+    private boolean takesId(long id, long copy) {
+        send(new CensusMessage(Rig.OTHER_SHARD, 1, new Forwardings(new long[] {id, copy})));
+        return ProbeAckMessage.read(sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
+    }
+
+    private long migrate(long object, long id) {
+        return rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(id).u16(Rig.OTHER_SHARD))
+                .i64();
+    }
+
+    private MoveOutcome outcomeOf(long move) {
+        return MoveOutcome.read(rig.results(new Writer().code(Op.GET_MOVE).i64(move)));
+    }
+
+    private List<CensusMessage> censusAfterCycle(int cycle) {
+        rig.barrierOn(cycle);
+        rig.trace(cycle);
+        rig.acknowledgeMarks();
+        rig.command(new GcCommand.Sweep(cycle));
+        return sent(MessageType.CENSUS).stream().map(CensusMessage::read).toList();
     }
 
     private void send(MessageBody message) {

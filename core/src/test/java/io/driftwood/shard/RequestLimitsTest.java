@@ -48,6 +48,10 @@ class RequestLimitsTest {
         names(Limit.MIGRATIONS_TO_ONE_SHARD, migration(Rig.OTHER_SHARD));
         for (int i = toOne; i < Limit.MIGRATIONS.max(); i++) rig.results(migration(Rig.OTHER_SHARD + i / toOne));
         names(Limit.MIGRATIONS, migration(lastShard));
+        // Shards that are down then no longer shut out the rest.
+        rig.switchTo(10);
+        for (int i = 0; i < 4; i++) rig.results(migration(lastShard));
+        names(Limit.MIGRATIONS, migration(lastShard));
     }
 
     @Test

@@ -359,6 +359,12 @@ public final class Replication {
         return member == null ? null : member.applier().machine();
     }
 
+    /** The same, unless another thread is applying entries to it. */
+    public @Nullable StateMachine machineOnLoop(int group) {
+        Member member = byGroup.get(group);
+        return member == null || member.applier().isApplying() ? null : machine(group);
+    }
+
     /** The loaded state machines. It allocates only when they have changed. */
     public List<StateMachine> machines() {
         int count = 0;

@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.shard.Shard;
+import io.driftwood.simulator.check.MoveCheck;
 import io.driftwood.simulator.check.Oracle;
 import io.driftwood.simulator.check.ReclamationCheck;
 import io.driftwood.simulator.check.ShadowShards;
@@ -398,6 +399,7 @@ public final class Simulation {
         await(
                 "garbage stays",
                 () -> evictTheDead() && oracle.garbage(new LongArrayList()).isEmpty());
+        await("a migrant lacks its id", () -> MoveCheck.haveAllTheirIds(shadows));
         Set<String> agreed = new HashSet<>();
         await("a member does not catch up", () -> haveAllAgreed(agreed));
     }

@@ -128,30 +128,50 @@ class StrandedObjectsTest {
     }
 
     @Test
+    void anObjectThatCameFromItIsFoundThroughItsLastMember() {
+        AsyncScope other = connect("reader");
+        Ref[] migrants = {migrant(other), migrant(other), migrant(other)};
+        world.runFor(SECOND);
+        var _ = net.drop(frame -> frame.group() == 2 && frame.type() == MessageType.REPLICATION);
+        assertEquals(7, await(other.getLong(migrants[0], 0)));
+        assertEquals(1, await(other.locate(migrants[1])).shard());
+        await(other.setLong(migrants[2], 0, 8));
+        assertEquals(8, await(scope.getLong(requireNonNull(await(scope.getRoot("moved"))), 0)));
+    }
+
+    @Test
     @KnownBug("shards-4")
-    void anObjectThatCameFromItLongAgoCanBeRead() {
+    void orIfItHasNone() {
+        AsyncScope other = connect("reader");
+        Ref migrant = migrant(other);
+        var _ = net.drop(frame -> frame.group() == 2);
+        assertNull(failure(other.getLong(migrant, 0)));
+    }
+
+    /** An object that has gone from shard 2 to shard 1, as a program has it that does not know so. */
+    private Ref migrant(AsyncScope other) {
         Ref object = await(scope.allocate(Place.onShard(2), Draft.of().longs(7)));
         await(scope.migrate(object, Place.onShard(1)));
-        await(scope.setRoot("moved", object));
-        AsyncScope other = connect("reader");
-        Ref same = requireNonNull(await(other.getRoot("moved")));
-
-        var _ = net.drop(frame -> frame.group() == 2);
-        assertNull(failure(other.getLong(same, 0)));
+        await(scope.replaceRoot("moved", object));
+        return requireNonNull(await(other.getRoot("moved")));
     }
 
     @Test
     void aFewOfItsMigrantsThatMoveOnHoldUpNoOtherMove() {
-        assertNull(failureOfAMoveAfter(10));
+        assertNull(failureOfMovesAfter(10, 1));
     }
 
     @Test
-    @KnownBug("stuck-moves-block-others")
     void norDoMany() {
-        assertNull(failureOfAMoveAfter(Limit.MIGRATIONS_TO_ONE_SHARD.max()));
+        assertNull(failureOfMovesAfter(Limit.MIGRATIONS_TO_ONE_SHARD.max(), 1));
     }
 
-    private @Nullable Throwable failureOfAMoveAfter(int secondMoves) {
+    @Test
+    void norDoesOneHoweverManyFollowIt() {
+        assertNull(failureOfMovesAfter(1, Limit.MIGRATIONS_PAST_OLDEST.max() + 1));
+    }
+
+    private @Nullable Throwable failureOfMovesAfter(int secondMoves, int otherMoves) {
         List<Ref> migrants = Stream.generate(
                         () -> await(scope.allocate(Place.onShard(2), Draft.of().longs(0))))
                 .limit(secondMoves)
@@ -167,7 +187,10 @@ class StrandedObjectsTest {
         var _ = failure(CompletableFuture.allOf(migrants.stream()
                 .map(migrant -> scope.migrate(migrant, Place.onShard(3)))
                 .toArray(CompletableFuture[]::new)));
-        return failure(other.migrate(await(other.allocate(Place.onShard(1), Draft.of())), Place.onShard(3)));
+        Throwable failure = null;
+        for (int i = 0; i < otherMoves && failure == null; i++)
+            failure = failure(other.migrate(await(other.allocate(Place.onShard(1), Draft.of())), Place.onShard(3)));
+        return failure;
     }
 
     private @Nullable Throwable failure(CompletableFuture<?> call) {

@@ -27,6 +27,8 @@ public enum MessageType implements Coded {
     FENCE(44, Sender.PROGRAM),
     FENCE_ACK(45, Sender.NODE),
     RESTARTED(52, Sender.NODE),
+    GET_HINTS(81, Sender.PROGRAM),
+    HINTS(82, Sender.NODE),
 
     // A program and the directory
     JOIN(13, Sender.ANYONE),
@@ -60,6 +62,7 @@ public enum MessageType implements Coded {
     SHARD_MARK_ACK(26, Sender.NODE),
     MOVE(27, Sender.NODE),
     MOVE_ACK(28, Sender.NODE),
+    CENSUS(80, Sender.NODE),
     DELIVER(38, Sender.NODE),
     DELIVER_ACK(39, Sender.NODE),
     INQUIRE(40, Sender.NODE),

@@ -48,6 +48,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.HintsMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
 import io.driftwood.wire.message.LeaveMessage;
@@ -509,6 +510,7 @@ public final class ProgramProtocol implements Actor {
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
             case RESTARTED ->
                 sessions.rollCall.restarted(session.shard, from, RestartedMessage.read(in), this::askDirectory);
+            case HINTS -> session.hinted(HintsMessage.read(in));
             case FENCE_ACK -> session.fenced(from);
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
             case ROOT_UPDATE_ACK ->

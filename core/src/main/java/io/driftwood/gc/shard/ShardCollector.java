@@ -133,6 +133,11 @@ public final class ShardCollector {
         return state.cycle();
     }
 
+    /** Whether that cycle was a full one, and has been swept here. */
+    public boolean hasSweptFully() {
+        return state.phase() == Phase.SWEPT && state.isFull();
+    }
+
     public boolean isFenced(int program) {
         return state.expired().excludes(program);
     }

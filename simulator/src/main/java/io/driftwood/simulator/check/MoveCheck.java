@@ -1,10 +1,13 @@
 package io.driftwood.simulator.check;
 
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.shard.Shard;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -49,5 +52,16 @@ public final class MoveCheck {
     public void look() {
         if (awaited.isEmpty()) return;
         awaited.removeIf(move -> move.isOrphan.getAsBoolean() || shadows.shardOf(move.object) == move.destination);
+    }
+
+    /** T7: whether each copy knows its id, however old its move. No garbage may be left. */
+    public static boolean haveAllTheirIds(ShadowShards shadows) {
+        for (long id : shadows.objects()) {
+            if (shadows.typeAt(id) != ObjectLayout.FORWARDER) continue;
+            long copy = shadows.edges(id)[0];
+            Shard shard = Objects.requireNonNull(shadows.shard(Refs.shard(copy)));
+            if (shard.protocol() >= 10 && shard.origin(copy) != id) return false;
+        }
+        return true;
     }
 }

@@ -161,6 +161,11 @@ public final class LeaderLocator {
         return routes.toLeader(shard);
     }
 
+    /** The version that is in force. */
+    public int protocol() {
+        return routes.map().protocol();
+    }
+
     public int leaderNode() {
         return routes.leader(shard);
     }

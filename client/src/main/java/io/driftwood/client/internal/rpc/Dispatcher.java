@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -303,18 +304,33 @@ public final class Dispatcher implements OutcomeHandler {
      */
     private void follow(long home, long from, long gone, long deadlineNs, Caller<Long> caller) {
         ObjectProbe probe = new ObjectProbe(home, from) {
+            // T8: a member that is behind may lead to the same empty place any number of times.
+            private boolean isHinted;
+
+            @Override
+            LongStream sought() {
+                return LongStream.of(at);
+            }
+
+            @Override
+            long followHint(long location, long next) {
+                isHinted = true;
+                lookAt(next);
+                return home;
+            }
+
             @Override
             void found(Presence presence, long next, Reader rest) {
                 if (presence == Presence.HERE || presence == Presence.MOVING) {
                     caller.done(at);
-                } else if (presence == Presence.GONE && (at == home || at == gone)) {
+                } else if (presence == Presence.GONE && (at == home || (at == gone && !isHinted))) {
                     caller.failed(selector.missing(home));
                 } else {
                     if (presence == Presence.GONE) forwarding.forget(home);
                     else forwarding.put(home, next);
                     if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the object keeps moving"));
                     else if (presence == Presence.GONE) follow(home, home, at, deadlineNs, caller);
-                    else follow(home, next, gone, deadlineNs, caller);
+                    else follow(home, next, isHinted ? Refs.NULL : gone, deadlineNs, caller);
                 }
             }
 
@@ -445,6 +461,16 @@ public final class Dispatcher implements OutcomeHandler {
 
     CallFailure heapFull(int shard, String what) {
         return new CallFailure(Kind.HEAP_FULL, "shard " + shard + what + sessions.shortages.whyFull(shard));
+    }
+
+    @Override
+    public void hinted(Request request, Map<Long, Long> forwarders) {
+        request.sent = false;
+        for (long location : request.sought().toArray()) {
+            Long next = forwarders.get(location);
+            if (next != null) forwarding.put(request.followHint(location, next), next);
+        }
+        dispatch(request);
     }
 
     /** That is progress, so it does not back off. */

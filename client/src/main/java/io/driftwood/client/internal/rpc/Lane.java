@@ -134,6 +134,10 @@ final class Lane {
         }
     }
 
+    void copyTo(List<Request> all) {
+        for (var queue : List.of(ready, apart, waiting)) all.addAll(queue);
+    }
+
     /** Whether a frame can be made from {@link #ready} or {@link #apart}. */
     boolean canSend(ArrayDeque<Request> queue) {
         return frames < (writes ? MAX_WRITE_FRAMES : MAX_READ_FRAMES) && canTakeFrom(queue);

@@ -8,16 +8,20 @@ import io.driftwood.wire.Reader;
 /** Asks what is at one of an object's locations, while holding the object. */
 abstract class ObjectProbe extends Request {
     final long home;
-    final long at;
+    long at;
 
     ObjectProbe(long home, long at) {
         super(9);
         this.home = home;
-        this.at = at;
-        where(new Where(Where.Kind.HOME, at));
         op(Op.LOCATE);
         // It holds the home, though it asks about the location.
         ref(home, Use.MENTION);
+        lookAt(at);
+    }
+
+    final void lookAt(long location) {
+        at = location;
+        where(new Where(Where.Kind.HOME, at));
         aim(0, at);
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.client.internal.rpc;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import java.util.Map;
 
 /**
  * Takes back each request that a {@link ShardSession} has done with.
@@ -16,6 +17,9 @@ interface OutcomeHandler {
 
     /** It has not been sent, and should find a shard. */
     void dispatch(Request request);
+
+    /** T8: the same, for one whose objects have left the shard, according to these forwarders. */
+    void hinted(Request request, Map<Long, Long> forwarders);
 
     void fail(Request request, CallFailure failure);
 }

@@ -16,6 +16,7 @@ import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,7 @@ public abstract class Request {
     long queuedNs;
 
     long deadlineNs;
+    long nextHintSearchNs;
     int retries;
 
     /** The rank of the first lock that it has met, or 0. */
@@ -418,6 +420,19 @@ public abstract class Request {
     protected final int shardOr(int otherwise) {
         for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return Refs.shard(aim(i));
         return otherwise;
+    }
+
+    /** T8: the locations that it would leave for another shard, if they were known to be forwarders. */
+    LongStream sought() {
+        return IntStream.range(0, count)
+                .filter(i -> sequencer == null && use(i) == Use.TARGET)
+                .mapToLong(this::aim);
+    }
+
+    /** T8: a hint says that one of those leads on. Returns the object's id. */
+    long followHint(long location, long next) {
+        located = false;
+        return targetAimedAt(location);
     }
 
     final boolean canGoAnywhere() {

@@ -14,6 +14,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.HintsMessage;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.ReadMessage;
@@ -65,6 +66,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final Lane reads;
     private final Lane writes;
     private final LossDetector losses;
+    private final HintSearch hints;
 
     /** Requests that wait elsewhere to be tried again, and count against this session's bound. */
     int parked;
@@ -102,6 +104,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         writes = queues.writes;
         locator = locators.open(shard, this);
         losses = new LossDetector(loop, locator);
+        hints = new HintSearch(loop, encoder, shard, locator, List.of(reads, writes), frames);
         readQuorum = new ClientReadQuorum(loop, encoder, shard, locator, sessions::isSendingTo);
         fence = new FenceNotice(loop, encoder, sessions, shard, locator);
         addListener(fence);
@@ -489,8 +492,19 @@ public final class ShardSession implements LeaderLocator.Pinger {
             for (Request request : queues.take(Request::canGoAnywhere))
                 sessions.handler().dispatch(request);
         }
+        if (gaveAway) hints.askIfDue();
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
+    }
+
+    public void hinted(HintsMessage answer) {
+        hints.answered(answer, this::giveUp, sessions.handler());
+    }
+
+    /** Q3 does not apply: a read leaves nothing at a shard, so giving one up is as if it had never been sent. */
+    private void giveUp(RequestFrame read) {
+        remove(read);
+        for (SessionListener listener : listeners) listener.resolved(read);
     }
 
     private void noteStalls() {
@@ -533,10 +547,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
                     refused.add(request);
                 }
             }
-            if (wanted) continue;
-            // Q3 does not apply: a read leaves nothing at a shard, so giving one up is as if it had never been sent.
-            remove(frame);
-            for (SessionListener listener : listeners) listener.resolved(frame);
+            if (!wanted) giveUp(frame);
         }
         for (Request request : refused) sessions.handler().fail(request, CallFailure.refused(whyLate(request)));
         // A long queue is gone through less often.
