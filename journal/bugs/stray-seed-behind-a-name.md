@@ -1,13 +1,15 @@
-# stray-seed-behind-a-name: a stray seed can still win if the seeds are not the nodes' own addresses
+# stray-seed-behind-a-name: a stray seed can still win if its cluster could be the one that the seeds name
 
 **Status.** Open.
 
 **Found by** working out what the fix of [stray-seed-takes-writes](stray-seed-takes-writes.md) misses.
 
-**How it shows.** A program's seeds are names or proxies that the nodes do not advertise. One leads to another cluster, without credentials or with the same, and the rest are silent for a second. The program joins that cluster. The same holds if just half of the seeds are stray, or if the other cluster has forgotten enough nodes for the silent seeds to have been its own. An independent check also showed it when the program's own seeds refuse its token, and the stray one takes it: a seed that refuses does not count as silent, since it may be a stray itself.
+**How it shows.** One of a program's seeds leads to another cluster, without credentials or with the same, and the rest are silent for a second. The program joins that cluster if just half of the seeds are silent, if the stray one is a proxy or a second name that its node does not advertise, or if that cluster has forgotten enough nodes for the silent seeds to have been its own.
 
-**Cause.** The map then lists no seed, so it can't show that the silent ones are strangers.
+**Cause.** A program is given only addresses, and is promised that one live seed suffices. In each of these cases it sees just what it would see of its own cluster with the other seeds retired. So no rule can keep both promises.
 
-**What is left to try.** Compare resolved addresses, which would cover names, and keep the addresses of forgotten nodes in the map. Proxies need the program to be told its cluster's name.
+**What has been fixed.** A seed's name is now compared by what it resolves to. Seeds that refuse the client count as strangers if they are the most. One that does not resolve is not counted, since a container's name often goes when it stops. And seeds that are down break a tie for the cluster that lists them: the script of stray-seed-takes-writes had passed only by a needless refusal.
 
-**Test.** `SeedsTest.norIsOneThatIsKnownByAnotherNameThanItsOwn`.
+**What is left to try.** Forgotten nodes' addresses could be kept in the map. The rest needs the program to be told its cluster's name, which would be a new option.
+
+**Test.** `SeedsTest.norOneOfTwo` is expected to fail. The fixes have tests beside it.

@@ -155,20 +155,48 @@ class SeedsTest {
     @Test
     void aStraySeedThatAnswersAloneIsNotJoined() throws IOException {
         try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            assertNotJoined(other.node(1).address());
+            assertNotJoined(saying(new byte[0]), DEAD, other.node(1).address());
         }
     }
 
     @Test
-    @KnownBug("stray-seed-behind-a-name")
     void norIsOneThatIsKnownByAnotherNameThanItsOwn() throws IOException {
         try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            assertNotJoined(other.node(1).address().replace("127.0.0.1", "localhost"));
+            assertNotJoined(saying(new byte[0]), DEAD, other.node(1).address().replace("127.0.0.1", "localhost"));
         }
     }
 
-    private void assertNotJoined(String stray) throws IOException {
-        Options options = Options.seeds(saying(new byte[0]), DEAD, stray).connectTimeout(Duration.ofSeconds(5));
+    @Test
+    void norOneThatAloneAdmitsTheClient(EmbeddedCluster other) throws IOException {
+        assertNotJoined(
+                refusing("the token is wrong"),
+                refusing("the token is wrong"),
+                other.node(1).address());
+    }
+
+    @Test
+    @KnownBug("stray-seed-behind-a-name")
+    void norOneOfTwo(EmbeddedCluster other) {
+        assertNotJoined(DEAD, other.node(1).address());
+    }
+
+    @Test
+    void seedsThatAreDownBreakATieForTheClusterThatListsThem(EmbeddedCluster cluster) {
+        try (EmbeddedCluster other = EmbeddedCluster.start()) {
+            cluster.node(3).stop();
+            assertServedBy(
+                    cluster,
+                    List.of(
+                            other.node(1).address(),
+                            cluster.node(1).address(),
+                            cluster.node(3).address()));
+        } finally {
+            cluster.node(3).start();
+        }
+    }
+
+    private void assertNotJoined(String... seeds) {
+        Options options = Options.seeds(seeds).connectTimeout(Duration.ofSeconds(5));
         var refusal = assertThrows(
                 RefusedException.class, () -> Driftwood.connect(options).close());
         assertTrue(String.valueOf(refusal.getMessage()).contains("may be of another cluster"), refusal.getMessage());

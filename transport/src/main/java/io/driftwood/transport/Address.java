@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,15 @@ public record Address(String host, int port) {
         String host = text.substring(0, colon);
         if (host.startsWith("[") && host.endsWith("]")) host = host.substring(1, host.length() - 1);
         return new Address(host, Integer.parseInt(port));
+    }
+
+    /** Empty if its host is a number, or it is no address at all. */
+    static Optional<Address> ifNamed(String text) {
+        try {
+            return Optional.of(parse(text)).filter(address -> address.number() == null);
+        } catch (IllegalArgumentException toldWhenItIsDialled) {
+            return Optional.empty();
+        }
     }
 
     /** The host, if it is written as a number. */

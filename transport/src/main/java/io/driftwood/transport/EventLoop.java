@@ -9,9 +9,11 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
 import io.netty.channel.ChannelFuture;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -319,13 +321,15 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     @Override
     public void expect(String address) {
-        Address parsed;
-        try {
-            parsed = Address.parse(address);
-        } catch (IllegalArgumentException toldWhenItIsDialled) {
-            return;
-        }
-        if (parsed.number() == null) context.names.expect(parsed.host());
+        Address.ifNamed(address).ifPresent(named -> context.names.expect(named.host()));
+    }
+
+    @Override
+    public List<String> resolved(String address) {
+        return Address.ifNamed(address).stream()
+                .flatMap(named -> context.names.of(named.host()).addresses().stream()
+                        .map(number -> new Address(NetUtil.toAddressString(number), named.port()).toString()))
+                .toList();
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.driftwood.platform;
 
 import io.driftwood.wire.VersionRange;
+import java.util.List;
 
 /** Opens links to nodes. */
 public interface Network {
@@ -9,6 +10,11 @@ public interface Network {
 
     /** A link to this address may be needed some day. What it will need, such as what a name stands for, can be learnt now. */
     default void expect(String address) {}
+
+    /** The same address with numbers for its name, as far as those have been learnt. */
+    default List<String> resolved(String address) {
+        return List.of();
+    }
 
     /** The versions of the protocol that this process's build speaks. */
     default VersionRange versions() {

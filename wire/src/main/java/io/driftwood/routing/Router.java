@@ -11,6 +11,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.message.PongMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -27,11 +28,13 @@ public abstract class Router implements Network {
     final Envelopes envelopes = new Envelopes();
     final RouteTable routes;
 
+    private final Network network;
     private long reviewedNs;
     private boolean isTicking;
 
     Router(Loop loop, Network network, Consumer<Link> rerouted) {
         this.loop = loop;
+        this.network = network;
         neighbors = new Neighbors(loop);
         routes = new RouteTable(loop, network, neighbors, envelopes, rerouted);
         reviewedNs = loop.nanoTime();
@@ -48,6 +51,11 @@ public abstract class Router implements Network {
     @Override
     public final Link link(String address) {
         return routes.to(address);
+    }
+
+    @Override
+    public final List<String> resolved(String address) {
+        return network.resolved(address);
     }
 
     @Override

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Several are asked for their map at once.
  *   <li>The cluster that most of them give is chosen, as soon as those that have yet to answer could not draw level.
  *   <li>Those are waited for only briefly. A seed that has refused the client, or hung up, is not waited for.
- *   <li>A cluster is never chosen while most seeds are silent and can never have been its nodes. It may be a stray seed's.
- *   <li>A tie chooses nothing, since a guess might put data in the wrong cluster.
+ *   <li>A cluster is never chosen while most seeds are silent, or refuse, and can never have been its nodes. It may be a stray seed's.
+ *   <li>A tie chooses nothing, unless one cluster lists most of the seeds, since a guess might put data in the wrong cluster.
  *   <li>The client gives up early only if no seed is left to wait for, and there is a tie, or most have refused it.
  * </ol>
  */
@@ -171,7 +171,7 @@ public final class Seeds {
         if (lead > 0 && (lead > awaited || hasWaited(lead == awaited ? PATIENCE_FOR_A_TIE_NS : PATIENCE_FOR_A_WIN_NS)))
             adopt(ranked.get(0));
         else if (awaited > 0 || answers.size() < addresses.size()) return;
-        else if (!ranked.isEmpty()) giveUp.accept(CallFailure.badArgument(tie()));
+        else if (!ranked.isEmpty()) breakTie();
         else if (2 * count(Refusal.class) > addresses.size()) giveUp.accept(CallFailure.badArgument(obstacles()));
     }
 
@@ -180,9 +180,13 @@ public final class Seeds {
         for (String seed : addresses) {
             if (!(answers.get(seed) instanceof Offer offer)
                     || offer.map.cluster() != offered
-                    || offer.map.nodeAt(seed) == null) continue;
+                    || !lists(offer.map, seed)) continue;
+            // A few that refuse the client may be the strays themselves.
+            boolean doMostRefuse = 2 * count(Refusal.class) > addresses.size();
+            boolean isByNumber = offer.map.nodeAt(seed) == null;
             List<String> strangers = addresses.stream()
-                    .filter(other -> isSilent(other) && offer.map.nodeAt(other) == null)
+                    .filter(other -> isSilent(other) || (doMostRefuse && answers.get(other) instanceof Refusal))
+                    .filter(other -> !lists(offer.map, other) && !(isByNumber && isUnresolved(other)))
                     .toList();
             int forgotten = offer.map.highestNode() - offer.map.nodes().size();
             if (2 * (strangers.size() - forgotten) > addresses.size())
@@ -190,6 +194,30 @@ public final class Seeds {
                         + String.join(" or ", strangers) + ". If those are gone for good, take them out of the seeds";
         }
         return "";
+    }
+
+    private boolean lists(ClusterMap map, String seed) {
+        return map.nodeAt(seed) != null || network.resolved(seed).stream().anyMatch(at -> map.nodeAt(at) != null);
+    }
+
+    /** A container's name often goes with it. */
+    private boolean isUnresolved(String seed) {
+        return answers.get(seed) instanceof OutOfReach unreached && !unreached.why.isEmpty();
+    }
+
+    /** The seeds that are down count too, for a cluster that has nodes there. */
+    private void breakTie() {
+        Map<Long, Integer> votes = new LinkedHashMap<>();
+        for (Answer answer : answers.values()) {
+            if (!(answer instanceof Offer offer)) continue;
+            long down = addresses.stream()
+                    .filter(seed -> isSilent(seed) && lists(offer.map, seed))
+                    .count();
+            votes.put(offer.map.cluster(), votes.getOrDefault(offer.map.cluster(), (int) down) + 1);
+        }
+        votes.values().removeIf(count -> 2 * count <= addresses.size());
+        if (votes.size() == 1) adopt(votes.keySet().iterator().next());
+        else giveUp.accept(CallFailure.badArgument(tie()));
     }
 
     private boolean isSilent(String seed) {
