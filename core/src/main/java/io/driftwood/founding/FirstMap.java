@@ -119,7 +119,9 @@ final class FirstMap {
                         List.copyOf(groups.tailMap(Refs.DIRECTORY + 1).values()),
                         Math.max(former.highestShard(), groups.lastKey()));
         // A backup may be older than any version that is still spoken.
-        return map.withAncestry(ancestry(map.rootShard())).withProtocol(Math.max(map.protocol(), former.protocol()));
+        return map.withAncestry(ancestry(map.rootShard()))
+                .withProtocol(Math.max(map.protocol(), former.protocol()))
+                .withFormer(true);
     }
 
     private Ancestry ancestry(int rootShard) {

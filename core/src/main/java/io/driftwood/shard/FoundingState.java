@@ -55,8 +55,7 @@ final class FoundingState {
         switch (phase) {
             case DROP -> {
                 drop(state);
-                // The low bits of the id are those of the former cluster's.
-                if (state.protocol >= 10) state.heap.adoption().skipGenerations(cluster >>> ClusterMap.ORIGIN_BITS);
+                if (state.protocol >= 10) skipGenerations(cluster, state);
             }
             case SETTLE -> settle(state, BitSet.valueOf(record.longs())::get);
             case RELINK -> state.incoming.acceptWritten();
@@ -68,6 +67,16 @@ final class FoundingState {
             }
             case RELINK_OLDER, OPEN -> {}
         }
+    }
+
+    /** Takes the body of a {@link RecordKind#ADDED} record. */
+    static void added(long cluster, ShardState state) {
+        if (state.heap.slotCount() == 0) skipGenerations(cluster, state);
+    }
+
+    private static void skipGenerations(long cluster, ShardState state) {
+        // The low bits of the id are those of the former cluster's.
+        state.heap.adoption().skipGenerations(cluster >>> ClusterMap.ORIGIN_BITS);
     }
 
     void drop(ShardState state) {

@@ -124,7 +124,7 @@ final class OutgoingMigrations {
                 if (copiesHaveIds.getAsBoolean()) out.i64(move.home);
             }
             case SHORTEN -> new MoveMessage.Shortcut(move.home, move.object, move.copy).write(out);
-            case UNPIN, DROP -> {}
+            case UNPIN, DROP, PROVE -> {}
         }
     }
 
@@ -158,6 +158,7 @@ final class OutgoingMigrations {
             case SAVE -> saved(move, ack.copy());
             case SHORTEN -> move.stage = Move.Stage.UNPIN;
             case UNPIN, DROP -> finish(move);
+            case PROVE -> check(false, "T7: a proof is asked for beside a stage");
         }
     }
 

@@ -45,6 +45,8 @@ enum RecordKind implements Coded {
     CENSUS(50),
     /** Every copy that this shard's forwarders lead to has its id. */
     CENSUS_ENDED(51),
+    /** {@code cluster:i64}: a founded cluster has added this shard, and the former one may have had one of its number (H9). */
+    ADDED(52),
     /** {@code version:u16}: that version of the protocol is in force for the records that follow (U3). */
     PROTOCOL(30),
     /** The {@link ShardSettings} for the records that follow. */

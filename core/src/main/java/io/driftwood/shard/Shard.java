@@ -235,6 +235,7 @@ public final class Shard implements StateMachine {
             case FORWARDED -> state.incoming.acceptForwarded(record.longs());
             case CENSUS -> state.incoming.applyCensus(CensusMessage.read(record).forwarders());
             case CENSUS_ENDED -> state.forwarders.needsCensus = false;
+            case ADDED -> FoundingState.added(record.i64(), state);
             case DISOWN -> state.founding.disown(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {

@@ -246,6 +246,10 @@ final class ShardLeader {
 
     /** U3. If there is no room, the next turn tries again. */
     private void logProtocol(int version) {
+        ClusterMap map = routes.map();
+        if (map.hasFormer() && state.heap.slotCount() == 0 && state.founding.stepIn(map.cluster()) == 0)
+            if (!log.add(
+                    RecordKind.ADDED, Reader.of(new Writer().i64(map.cluster()).toArray()), Priority.SYSTEM)) return;
         if (log.add(RecordKind.PROTOCOL, Reader.of(new Writer().u16(version).toArray()), Priority.SYSTEM))
             loggedProtocol = version;
     }

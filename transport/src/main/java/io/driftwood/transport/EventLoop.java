@@ -9,7 +9,6 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
 import io.netty.channel.ChannelFuture;
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -326,10 +325,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     @Override
     public List<String> resolved(String address) {
-        return Address.ifNamed(address).stream()
-                .flatMap(named -> context.names.of(named.host()).addresses().stream()
-                        .map(number -> new Address(NetUtil.toAddressString(number), named.port()).toString()))
-                .toList();
+        return Address.ifNamed(address).map(context.names::resolved).orElse(List.of());
     }
 
     /**

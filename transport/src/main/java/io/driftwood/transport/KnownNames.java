@@ -1,6 +1,8 @@
 package io.driftwood.transport;
 
+import io.netty.util.NetUtil;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,12 @@ final class KnownNames {
         loop.schedule(delayNs, () -> {
             if (known.addresses().isEmpty()) known.refresh();
         });
+    }
+
+    List<String> resolved(Address named) {
+        return book.get(named.host()).stream()
+                .map(number -> new Address(NetUtil.toAddressString(number), named.port()).toString())
+                .toList();
     }
 
     private void lookUp(String name, int unanswered, Consumer<NameService.Outcome> then) {

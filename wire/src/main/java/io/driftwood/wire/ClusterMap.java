@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestNode the highest id ever given to a node. No id goes to two
  * @param highestShard likewise for shards
  * @param protocol the version of the protocol that is in force: see {@link VersionRange}
+ * @param hasFormer whether it was founded on another cluster's data (H9). It is false before version 10, which can't say
  */
 public record ClusterMap(
         long cluster,
@@ -29,7 +30,8 @@ public record ClusterMap(
         int highestNode,
         int highestShard,
         Ancestry ancestry,
-        int protocol) {
+        int protocol,
+        boolean hasFormer) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
@@ -51,7 +53,8 @@ public record ClusterMap(
                 nodes.size(),
                 shards.size(),
                 Ancestry.NONE,
-                VersionRange.SPOKEN.oldest());
+                VersionRange.SPOKEN.oldest(),
+                false);
     }
 
     /**
@@ -272,22 +275,77 @@ public record ClusterMap(
 
     public ClusterMap withAncestry(Ancestry next) {
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next, protocol);
+                cluster,
+                version,
+                nodes,
+                directoryGroup,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                next,
+                protocol,
+                hasFormer);
     }
 
     public ClusterMap withProtocol(int next) {
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry, next);
+                cluster,
+                version,
+                nodes,
+                directoryGroup,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                next,
+                hasFormer);
+    }
+
+    public ClusterMap withFormer(boolean next) {
+        return new ClusterMap(
+                cluster,
+                version,
+                nodes,
+                directoryGroup,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                protocol,
+                next && protocol >= 10);
     }
 
     public ClusterMap withVersion(long next) {
         return new ClusterMap(
-                cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, ancestry, protocol);
+                cluster,
+                next,
+                nodes,
+                directoryGroup,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                protocol,
+                hasFormer);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
-                cluster, version, next, directoryGroup, shards, rootShard, highest, highestShard, ancestry, protocol);
+                cluster,
+                version,
+                next,
+                directoryGroup,
+                shards,
+                rootShard,
+                highest,
+                highestShard,
+                ancestry,
+                protocol,
+                hasFormer);
     }
 
     public ClusterMap withEachNode(UnaryOperator<NodeEntry> change) {
@@ -296,7 +354,17 @@ public record ClusterMap(
 
     public ClusterMap withDirectory(ShardEntry next) {
         return new ClusterMap(
-                cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, ancestry, protocol);
+                cluster,
+                version,
+                nodes,
+                next,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                protocol,
+                hasFormer);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -309,7 +377,17 @@ public record ClusterMap(
                         .findFirst()
                         .orElse(0);
         return new ClusterMap(
-                cluster, version, nodes, directoryGroup, next, root, highestNode, highest, ancestry, protocol);
+                cluster,
+                version,
+                nodes,
+                directoryGroup,
+                next,
+                root,
+                highestNode,
+                highest,
+                ancestry,
+                protocol,
+                hasFormer);
     }
 
     public void write(Writer out) {
@@ -319,10 +397,11 @@ public record ClusterMap(
         out.i32(highestNode).u16(highestShard);
         ancestry.write(out);
         out.u16(protocol);
+        if (protocol >= 10) out.bool(hasFormer);
     }
 
     public static ClusterMap read(Reader in) {
-        return new ClusterMap(
+        var map = new ClusterMap(
                 in.i64(),
                 in.i64(),
                 in.list(NodeEntry::read),
@@ -332,6 +411,8 @@ public record ClusterMap(
                 in.i32(),
                 in.u16(),
                 Ancestry.read(in),
-                in.u16());
+                in.u16(),
+                false);
+        return map.protocol >= 10 ? map.withFormer(in.bool()) : map;
     }
 }

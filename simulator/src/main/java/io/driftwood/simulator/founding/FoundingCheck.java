@@ -71,7 +71,7 @@ final class FoundingCheck implements ShardObserver {
 
     /** H9. The others are the open bug restore-repeats-busy-ids. */
     boolean hasSkippedGenerations(int shard) {
-        return skipped.contains(shard);
+        return skipped.contains(shard) || (map.protocol() >= 10 && map.shard(shard) == null);
     }
 
     private byte[] image(long ref) {
