@@ -1,6 +1,6 @@
 # long-held-record-inherits: a record that was read long before a newer program came is taken for a constructed one
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** reasoning about the fix of read-records-fill-java-heap.
 
@@ -8,8 +8,10 @@
 
 **Cause.** See [read-records-fill-java-heap](read-records-fill-java-heap.md).
 
-**Fix.** To remember every record was tried, and is exact. It doubled the memory of programs that have only one version. Nothing is lost here, since the replaced value's newer data is kept.
+**Fix.** Every record that is read is remembered again, for as long as it lives. The bound, and the signs that lifted it, are gone.
 
-**Tests.** `InheritanceTest.aRecordThatWasReadLongBeforeThereWasANewerProgramInheritsNothing` is expected to fail.
+Two cheaper ways were weighed. To refuse every record that may have been forgotten would end inheritance in any program that has run for a while. A filter of identity hashes fills up, and then does the same.
 
-**Cost.** None.
+**Tests.** `InheritanceTest.aRecordThatWasReadLongBeforeThereWasANewerProgramInheritsNothing` fails without the fix. `ReadRecordsTest.noRecordThatIsHeldIsForgotten` replaces the two tests of the bound.
+
+**Cost.** The memory that [read-records-fill-java-heap](read-records-fill-java-heap.md) had saved: about 36 bytes for each record that a program has read and still holds.

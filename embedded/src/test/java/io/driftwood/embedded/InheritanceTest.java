@@ -17,7 +17,6 @@ import io.driftwood.client.typed.Retired;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -153,7 +152,6 @@ class InheritanceTest {
     }
 
     @Test
-    @KnownBug("long-held-record-inherits")
     void aRecordThatWasReadLongBeforeThereWasANewerProgramInheritsNothing() {
         @HeapName("Slate")
         record OldSlate(int seat) {}

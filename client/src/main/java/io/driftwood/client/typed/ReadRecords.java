@@ -15,14 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Tells a record of one class that was read from one that the program constructed, since only the second inherits from a value that it
  * replaces.
  *
- * <p>That takes a weak reference, which can be larger than the record, and lengthens a pause of the JVM. So only the latest are kept
- * until there is a sign of a newer version, and all from then on. The latest are needed because a newer program may come between a
- * reading and the write. An object of only numbers and handles is remembered by its first handle instead.
+ * <p>That takes a weak reference, which can be larger than the record, and lengthens a pause of the JVM. Even a program with one version
+ * needs them all, since a newer one may come between a reading and the write. An object of only numbers and handles is remembered by its
+ * first handle instead.
  */
 final class ReadRecords {
-    /** A record is remembered at least until so many others have been read. */
-    private static final int MIN_REMEMBERED = 4096;
-
     /** Of a record that is too small to matter if its handle outlives it. It is no accessor, since that may be the application's code. */
     private static final ClassValue<Optional<Field>> FIRST_HANDLE = new ClassValue<>() {
         @Override
@@ -46,20 +43,10 @@ final class ReadRecords {
     private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
 
     // Most records are never asked about, so they go into a table only when one is. Guarded by this.
-    private WeakTable<Boolean> table = new WeakTable<>();
-    private WeakTable<Boolean> formerTable = new WeakTable<>();
-    private long putInTable;
-
-    private volatile boolean keepsAll;
-
-    /** Some program has more of this record than this one. */
-    void keepAll() {
-        if (!keepsAll) keepsAll = true;
-    }
+    private final WeakTable<Boolean> table = new WeakTable<>();
 
     /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
     void addLonger(Object record, AddedFields.Known fields) {
-        keepAll();
         longerObjects.sweep();
         longerObjects.put(record, fields);
     }
@@ -90,8 +77,7 @@ final class ReadRecords {
         synchronized (latest) {
             while (!latest.isEmpty() && latest.element().refersTo(null)) latest.remove();
             // The first that is still alive goes to the back, so that it does not shield those behind it.
-            if (keepsAll && !latest.isEmpty()) latest.add(latest.remove());
-            else if (latest.size() >= MIN_REMEMBERED) latest.remove();
+            if (!latest.isEmpty()) latest.add(latest.remove());
             latest.add(new WeakReference<>(record));
         }
     }
@@ -105,20 +91,14 @@ final class ReadRecords {
     synchronized boolean has(Object record) {
         Ref handle = firstHandleOf(record);
         if ((handle != null && handle.isTiedTo(record)) || fieldsIfLonger(record) != null) return true;
-        if (!keepsAll && putInTable >= MIN_REMEMBERED) {
-            formerTable = table;
-            table = new WeakTable<>();
-            putInTable = 0;
-        }
         for (Queue<WeakReference<Object>> latest : queues) {
             synchronized (latest) {
-                putInTable += latest.size();
                 while (!latest.isEmpty()) {
                     Object alive = latest.remove().get();
                     if (alive != null) table.put(alive, true);
                 }
             }
         }
-        return table.get(record) != null || formerTable.get(record) != null;
+        return table.get(record) != null;
     }
 }

@@ -169,7 +169,8 @@ final class RecordLayout {
         boolean hasAdded = hasAddedFields(view);
         if (hasAdded || (shape.mayHaveMoreInside(stamp) && hasMoreIn(view, Structure.Nulls.COUNT))) {
             AddedFields added = hasAdded ? AddedFields.of(view, known) : null;
-            shape.remember(record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
+            shape.origins.remember(
+                    record, new Origin(type, componentsWithMore(view, lists), added, new WeakReference<>(heap)));
         }
         return record;
     }

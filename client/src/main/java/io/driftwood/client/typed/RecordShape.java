@@ -201,13 +201,8 @@ final class RecordShape {
         if (plain.size() > declarations.size()
                 || hasRetiredValues(plain)
                 || (mayHaveMoreInside(stamp) && new Structure.Components(type).hasMore(plain, Structure.Nulls.COUNT)))
-            remember(record, new Origin(type, plain, null, null));
+            origins.remember(record, new Origin(type, plain, null, null));
         return record;
-    }
-
-    void remember(Object record, Origin origin) {
-        read.keepAll();
-        origins.remember(record, origin);
     }
 
     boolean hasRetiredValues(List<?> plain) {

@@ -118,7 +118,6 @@ final class Rewrites implements Deferred {
         if (!isOf(oldLayout, layout.type))
             throw Structure.wouldLose("a " + RecordShape.nameOf(layout.type) + " cannot replace " + old
                     + ", which has more than this program knows of");
-        layout.shape.read.keepAll();
         if (layout.shape.read.has(value)) return checkCovers(old, layout, value);
 
         Draft draft = layout.draftOver(old, value);

@@ -183,7 +183,6 @@ sealed interface Structure {
         public Object mergeWithMore(Object stored, Object written) {
             if (stored instanceof OtherRecord other)
                 throw wouldLose("it holds a " + other.get(0) + ", which this program has no place for");
-            RecordShape.of(type).read.keepAll();
             if (written instanceof Flattened record && record.wasRead()) {
                 if (hasInherited(over((List<?>) stored, record, false), record)) throw wasReadWithLess(type);
                 return written;

@@ -53,7 +53,6 @@ final class TypeNumbers {
             numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + toWrite;
             hasSeveralLines[layout.index] = lines.length > 1;
             for (int line : lines) {
-                if (entries.get(line).fields().size() > record.fields().size()) own.shape.read.keepAll();
                 if (entries.get(line).lists(record)) layouts[line] = layout;
                 else if (entries.get(line).agreesWith(record)) shortLines.set(line);
             }

@@ -1,7 +1,6 @@
 package io.driftwood.client.typed;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,20 +10,12 @@ class ReadRecordsTest {
     private static final int READ = 50_000;
 
     @Test
-    void aProgramWithOneVersionKeepsLittleForTheRecordsThatItHolds() {
+    void noRecordThatIsHeldIsForgotten() {
         record Point(int x) {}
         record Copied(int x) {}
-        for (List<Object> held : List.of(readMany(Point.class, false), readMany(Copied.class, true))) {
-            assertEquals(4096, remembered(held.subList(READ - 4096, READ)));
-            assertTrue(remembered(held) <= 2 * 4096);
-        }
-    }
-
-    @Test
-    void allAreKeptOnceALongerOneHasBeenMet() {
-        record Point(int x) {}
-        RecordShape.of(Point.class).restore(List.of(1L, 0L));
-        assertEquals(READ, remembered(readMany(Point.class, true)));
+        assertEquals(READ, remembered(readMany(Point.class, false)));
+        assertEquals(READ, remembered(readMany(Copied.class, true)));
+        assertEquals(0, remembered(List.of(new Point(0), new Copied(0))));
     }
 
     private static List<Object> readMany(Class<?> type, boolean asksOfEach) {
