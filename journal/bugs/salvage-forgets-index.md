@@ -1,13 +1,15 @@
 # salvage-forgets-index: a map can't be written to after a salvage has undone the adding of an index
 
-**Status.** Open. No fix has been tried yet.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
-**How it shows.** About half of the map's puts throw `ArrayIndexOutOfBoundsException`.
+**How it showed.** About half of the map's puts throw `ArrayIndexOutOfBoundsException`.
 
 **Cause.** The header has gone back, while leaves on other shards keep the index's bit.
 
-**What is left to try.** Ignore bits beyond the header, and validate the header in that transaction, since the number will be used again.
+**Fix.** A writer ignores a bit that the header lacks. It validates the header in that transaction, since the next index gets the same number, and its build does not rewrite a leaf that has the bit.
 
-**Test.** `LostIndexLeafTest.aMapWhoseHeaderHasGoneBackToBeforeAnIndexTakesWrites`.
+**Tests.** `LostIndexLeafTest.aMapWhoseHeaderHasGoneBackToBeforeAnIndexTakesWrites` and `aWriteThatIgnoredSuchABitIsInTheIndexThatGetsItsNumber` fail without the fix.
+
+**Cost.** Until then, each write to such a leaf is a transaction, and reads the header twice.

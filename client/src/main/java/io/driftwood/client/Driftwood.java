@@ -4,6 +4,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.wire.Ancestry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -215,6 +216,13 @@ public final class Driftwood implements AutoCloseable {
     /** The same for whether any salvage may have lost writes. */
     public boolean hasHadLoss() {
         return engine().topology().map.ancestry().era() > 0;
+    }
+
+    /** The same for whether an object may have been made before such a salvage. */
+    public boolean mayBeFromBeforeALoss(Ref object) {
+        Ancestry ancestry = engine().topology().map.ancestry();
+        // Data that was converted had an era for each shard, so only a loss at the latest founding dates an object.
+        return ancestry.hasLoss() ? ancestry.isFromBeforeALoss(object.id()) : ancestry.era() > 0;
     }
 
     /** The same for whether this thread may make blocking calls. */

@@ -13,6 +13,8 @@ import io.driftwood.client.typed.Immutable;
 import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An index that is shown not to be the heap's is refused, and no other is. */
@@ -68,6 +70,21 @@ class ChangedIndexTest extends IndexCase {
         Index<Shipment, String> both = Index.ofEach("port", String.class, it -> List.of(it.from, it.to));
         for (var changed : List.of(LOWERED, TO, none, both, both.withoutBuilding()))
             assertThrows(DeclarationException.class, () -> open(Shipment.class, changed));
+    }
+
+    @Test
+    void soIsOneThatDiffersForOneEntryOfMany() {
+        Program<Shipment> first = open(Shipment.class, TRIMMED);
+        first.map()
+                .load(
+                        IntStream.range(0, 2000).mapToObj(i -> Map.entry("k" + i, new Shipment("port" + i, ""))),
+                        _ -> {});
+        for (String odd : List.of("port1500", "port500"))
+            for (List<String> keys : List.of(List.<String>of(), List.of(odd, "other"))) {
+                Index<Shipment, String> changed =
+                        Index.ofEach("port", String.class, it -> it.from.equals(odd) ? keys : List.of(it.from));
+                assertThrows(DeclarationException.class, () -> open(Shipment.class, changed));
+            }
     }
 
     @Test

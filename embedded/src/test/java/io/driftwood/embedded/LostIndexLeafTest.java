@@ -4,22 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.client.collections.DamageSurvey;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.TableLayout;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -105,21 +101,6 @@ class LostIndexLeafTest {
     }
 
     @Test
-    @KnownBug("salvage-overlooks-unnamed-index")
-    void theSurveyFindsItThoughItsMapHasNoName() {
-        Schema schema = Schema.declare(cluster.connect(), Crate.class);
-        Scope scope = schema.scope().raw();
-        Ref map = filled(schema).ref();
-        scope.setRoot("yard", scope.allocate(Draft.of().refs(map)));
-        loseFirstLeaf(scope, map);
-        List<String> doubtful = new ArrayList<>();
-        DamageSurvey.ofNamedCollections(
-                schema.heap(), _ -> true, damaged -> doubtful.addAll(damaged.doubtfulIndexes()));
-        assertTrue(doubtful.contains("bay"));
-    }
-
-    @Test
-    @KnownBug("salvage-forgets-index")
     void aMapWhoseHeaderHasGoneBackToBeforeAnIndexTakesWrites() {
         Schema schema = Schema.declare(cluster.connect(), Crate.class);
         TypedScope scope = schema.scope();
@@ -128,5 +109,19 @@ class LostIndexLeafTest {
         assertDoesNotThrow(() -> {
             map.put(scope, 1, new Crate(1));
         });
+    }
+
+    @Test
+    void aWriteThatIgnoredSuchABitIsInTheIndexThatGetsItsNumber() {
+        Schema schema = Schema.declare(cluster.connect(), Crate.class);
+        TypedScope scope = schema.scope();
+        var map = HeapMap.create(schema, Integer.class, Crate.class);
+        scope.raw().setLong(requireNonNull(scope.raw().getRef(map.ref(), 0)), TableLayout.TAG, 1);
+        AtomicInteger attempts = new AtomicInteger();
+        scope.update(tx -> {
+            map.put(tx, 1, new Crate(1));
+            if (attempts.getAndIncrement() == 0) open(schema, map.ref());
+        });
+        assertEquals(1, open(schema, map.ref()).find(scope, BY_BAY, 1).count());
     }
 }

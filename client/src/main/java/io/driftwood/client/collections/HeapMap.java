@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -76,6 +77,9 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Reopening<OpenedMap<V>> opened;
 
     private final int keyAt;
+    /** By the id of each index's root. A rejoin does not undo them. */
+    private final Map<Long, IndexCheck.Progress> checks = new ConcurrentHashMap<>();
+
     /** To be closed with it. They are held weakly, since it is not told of those that are closed first. */
     private final Set<Watch<?>> watches = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
@@ -154,7 +158,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);
-            Indexes<V> indexes = new Indexes<>(schema, kept, header, merger, type, declared);
+            Indexes<V> indexes = new Indexes<>(schema, kept, header, merger, type, declared, checks);
             OpenedMap<V> parts = new OpenedMap<>(kept, header, merger, indexes, type);
             undo = parts::close;
             tree.await(tree.readLevel(new Source(scope)));

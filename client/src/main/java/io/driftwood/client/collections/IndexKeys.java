@@ -2,6 +2,7 @@ package io.driftwood.client.collections;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.client.DamagedException;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Floats;
@@ -130,6 +131,12 @@ final class IndexKeys<V> {
         } catch (DeclarationException lacking) {
             throw new DeclarationException("the map has an index called " + this + ", but " + lacking.getMessage());
         }
+    }
+
+    DamagedException damage() {
+        return new DamagedException("the index " + this + " does not have the keys that its function gives."
+                + " A salvage may have lost writes to it or its map: drop the index, and"
+                + " open the map again to build it anew. If the function has been changed, use another name");
     }
 
     DeclarationException mismatch() {

@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DamagedException;
 import io.driftwood.client.Draft;
+import io.driftwood.client.FreedException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
@@ -25,18 +27,18 @@ import io.driftwood.client.typed.StoredRecords;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,6 +57,7 @@ import org.jspecify.annotations.Nullable;
  *       The first leaf goes first, and so says that a drop has begun.
  *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
  *   <li>B11. A value's keys follow from its stored fields alone: see {@link IndexKeys}.
+ *   <li>B12. A program searches an index only once it knows that no entry is missing: see {@link IndexCheck}.
  * </ul>
  */
 final class Indexes<V> implements AutoCloseable {
@@ -88,8 +91,7 @@ final class Indexes<V> implements AutoCloseable {
     private volatile long readyBits;
     private volatile long droppedBits;
 
-    /** Those whose functions need no {@link IndexSample} any more. */
-    private final AtomicLong sampledBits = new AtomicLong();
+    private final Map<Long, IndexCheck.Progress> checks;
 
     /**
      * @param merger null if it had been dropped when this program first heard of it
@@ -111,7 +113,15 @@ final class Indexes<V> implements AutoCloseable {
     /** An index that this program can keep up. */
     record Kept<V>(IndexKeys<V> keys, Merger merger) {}
 
-    Indexes(Schema schema, Scope kept, Ref header, Merger map, Class<V> type, List<Index<V, ?>> indexes) {
+    Indexes(
+            Schema schema,
+            Scope kept,
+            Ref header,
+            Merger map,
+            Class<V> type,
+            List<Index<V, ?>> indexes,
+            Map<Long, IndexCheck.Progress> checks) {
+        this.checks = checks;
         this.schema = schema;
         this.kept = kept;
         this.header = header;
@@ -135,22 +145,35 @@ final class Indexes<V> implements AutoCloseable {
 
     /** Refuses a declared index that is shown not to be the heap's, and builds those that are missing. */
     void prepare(TypedScope scope) {
-        TypedScope forAll = scope.forOneCall();
-        for (String name : declared.keySet()) sample(forAll, named(name));
+        Set<Long> seen = new HashSet<>();
+        boolean couldRead = check(scope, seen);
         buildMissing(scope);
+        if (couldRead) check(scope, seen);
     }
 
-    private boolean needsSample(Stored<V> index) {
-        return index.keys != null && !index.keys.isProven() && (sampledBits.get() & index.bit) == 0;
+    /** What it can't read is left to a search. It passes over those that it has seen ready, by their bits. */
+    private boolean check(TypedScope scope, Set<Long> seen) {
+        for (String name : declared.keySet()) {
+            Stored<V> index = named(name);
+            if (index == null || index.merger == null || index.keys == null) continue;
+            BTree tree = index.merger.tree;
+            boolean isReady = isReady(index);
+            if (progressOf(tree).isDone() || (isReady && !seen.add(index.bit))) continue;
+            IndexCheck check = new IndexCheck(records, map, tree, index.bit, index.keys, new Source(scope)::deadline);
+            try {
+                check.ruleOutOtherKeys();
+                if (isReady) check.ruleOutMissingKeys(progressOf(tree));
+            } catch (FreedException | DamagedException toldToASearch) {
+                // The map must open, if only for the index to be dropped.
+            } catch (RefusedException outage) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    private void sample(TypedScope scope, @Nullable Stored<V> index) {
-        if (index == null || index.merger == null || index.keys == null || !needsSample(index)) return;
-        if (new IndexSample(scope, records, map, index.merger.tree, index.keys).check(isReady(index))) trust(index);
-    }
-
-    private void trust(Stored<V> index) {
-        sampledBits.updateAndGet(bits -> bits | index.bit);
+    private IndexCheck.Progress progressOf(BTree index) {
+        return checks.computeIfAbsent(index.root.id(), id -> new IndexCheck.Progress());
     }
 
     /** Builds those that are declared and not ready, or finishes what another program began. */
@@ -267,13 +290,9 @@ final class Indexes<V> implements AutoCloseable {
         for (; found != null && hasLeftHeader(caller, found); found = named(index.name)) reload(caller);
         if (found == null || found.merger == null || found.keys == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
-        // It was empty, or not there, when the map was opened. The search needs the rest of its time.
-        if (needsSample(found)) {
-            Duration patience = new Source(caller).deadline().dividedBy(4);
-            try (TypedScope scope = schema.in(schema.heap().scope(patience).forOneCall())) {
-                sample(scope, found);
-            }
-        }
+        // It may have been empty, out of reach or not there when the map was opened.
+        new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline)
+                .ruleOutMissingKeys(progressOf(found.merger.tree));
         return new Kept<>(found.keys, found.merger);
     }
 
@@ -310,6 +329,10 @@ final class Indexes<V> implements AutoCloseable {
 
     /** Reads the header again, unless it can keep every index whose bit is among these, and their leaves would tell of a drop (B7). */
     CompletableFuture<Void> learnOf(Context caller, long tags) {
+        // A loss may have taken the header back to before an index. Its bit means nothing until the number is given
+        // again.
+        if (hasUnknownBit(tags) && schema.heap().hasHadLoss() && caller instanceof TypedTransaction tx)
+            return tx.raw().readAsync(tx.raw().keep(header), ReadPath.NONE).thenCompose(validated -> reloadAsync(tx));
         for (long bits = tags & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
             if (number >= stored.size()
@@ -319,13 +342,15 @@ final class Indexes<V> implements AutoCloseable {
         return Pace.DONE;
     }
 
+    private boolean hasUnknownBit(long tag) {
+        return Long.SIZE - Long.numberOfLeadingZeros(tag) > stored.size();
+    }
+
     /** B5: those that a write to a leaf with this tag has to keep. It must have {@link #learnOf learnt of} them. */
     List<Kept<V>> of(long tag) {
         List<Kept<V>> all = new ArrayList<>(0);
-        for (long bits = tag & ~droppedBits; bits != 0; bits &= bits - 1) {
-            int number = Long.numberOfTrailingZeros(bits);
-            Stored<V> each = stored.get(number);
-            if (each.merger == null || isDropped(each)) continue;
+        for (Stored<V> each : stored) {
+            if ((tag & each.bit) == 0 || each.merger == null || isDropped(each)) continue;
             if (each.keys == null)
                 throw new DeclarationException("the map has an index called " + each.name
                         + ". To write to it, open it with that index, or drop the index");
@@ -409,7 +434,7 @@ final class Indexes<V> implements AutoCloseable {
 
     /** How many of the indexes that a leaf with this tag is in have not been declared. */
     private int countUndeclared(Context caller, long tag) {
-        if (Long.SIZE - Long.numberOfLeadingZeros(tag) > stored.size()) reload(caller);
+        if (hasUnknownBit(tag)) reload(caller);
         return (int) stored.stream()
                 .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && each.keys == null)
                 .count();
@@ -447,10 +472,7 @@ final class Indexes<V> implements AutoCloseable {
         for (Edit edit : edits) {
             if (edit.found.join().tag() == BUILDING
                     || edit.isExpected.test(edit.found.join().value())) continue;
-            if (!schema.heap().hasHadLoss()) throw edit.of.keys.mismatch();
-            throw new DamagedException("the index " + edit.of.keys + " does not have the keys that its function gives."
-                    + " A salvage may have lost writes to it or its map: drop the index, and"
-                    + " open the map again to build it anew. If the function has been changed, use another name");
+            throw schema.heap().hasHadLoss() ? edit.of.keys.damage() : edit.of.keys.mismatch();
         }
     }
 
@@ -472,7 +494,6 @@ final class Indexes<V> implements AutoCloseable {
         reload();
         Stored<V> target = named(index.name);
         if (target == null || target.merger == null || target.keys == null) return false;
-        if (isOwn) trust(target);
         IndexKeys<V> keys = target.keys;
         ReadPath valuePath = Fetch.<V>alone().path(type);
         new IndexBuild(
@@ -483,6 +504,7 @@ final class Indexes<V> implements AutoCloseable {
                         (source, leaf) -> entriesOf(keys, source, leaf, valuePath))
                 .run();
         inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
+        if (isOwn) progressOf(target.merger.tree).reach(Keys.END);
         reload();
         return true;
     }

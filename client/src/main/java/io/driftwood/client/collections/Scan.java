@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -143,6 +144,22 @@ final class Scan implements AutoCloseable {
     /** The next leaf itself, which may have keys that were passed already. */
     @Nullable
     TreeNode nextNode() {
+        return nextNode(this::checkIsWhole);
+    }
+
+    @Nullable
+    TreeNode nextNodeOfAnyTag() {
+        return nextNode(leaf -> {});
+    }
+
+    private void checkIsWhole(TreeNode leaf) {
+        if (isDropped(leaf)) throw new DeclarationException("the index has been dropped");
+        // Only an index that is ready is searched, so a loss has taken this leaf back to when it lacked entries.
+        if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.BUILDING)
+            throw Damage.found("this index of the map");
+    }
+
+    private @Nullable TreeNode nextNode(Consumer<TreeNode> check) {
         if (current != null) current.release();
         while (bounds.contains(next)) {
             readAhead();
@@ -150,10 +167,7 @@ final class Scan implements AutoCloseable {
             current = pending.source;
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
-                if (isDropped(leaf)) throw new DeclarationException("the index has been dropped");
-                // Only an index that is ready is scanned, so a loss has taken this leaf back to when it lacked entries.
-                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.BUILDING)
-                    throw Damage.found("this index of the map");
+                check.accept(leaf);
                 passed++;
                 next = beyond(leaf.low(), leaf.high());
                 return leaf;
