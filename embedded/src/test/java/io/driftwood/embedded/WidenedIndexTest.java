@@ -15,7 +15,6 @@ import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -189,7 +188,6 @@ class WidenedIndexTest extends IndexCase {
     }
 
     @Test
-    @KnownBug("widened-float-splits-index")
     void aLambdaThatRemembersNoFloatsHidesNothingFromAProgramThatHasThem() {
         Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
         newer.put("early", new Newer(0, 0.5));
@@ -200,5 +198,27 @@ class WidenedIndexTest extends IndexCase {
         } catch (DeclarationException | WrongTypeException refusal) {
             assertFalse(refusal.mayHaveTakenEffect());
         }
+    }
+
+    @Test
+    void aWriteThatWasNeverCommittedMarksNothingAndTheNextStillDoes() {
+        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
+        newer.put("early", new Newer(0, 0.5));
+        Program<Older> older = open(Older.class, OLD_LAMBDA);
+        assertThrows(
+                ArithmeticException.class,
+                () -> newer.scope().update(tx -> {
+                    newer.map().put(tx, "a", new Newer(0, 0.1));
+                    newer.map().put(tx, "b", new Newer(0, 0.1));
+                    throw new ArithmeticException();
+                }));
+        assertEquals(List.of("early"), older.find(OLD_LAMBDA, 0.5));
+        newer.scope().update(tx -> newer.map().putAll(tx, Map.of("a", new Newer(0, 0.1), "b", new Newer(0, 0.2))));
+        newer.map().putAsync(newer.scope(), "c", new Newer(0, 0.3)).join();
+        assertThrows(WrongTypeException.class, () -> older.find(OLD_LAMBDA, (double) 0.1f));
+        assertEquals(List.of("a"), open(Newer.class, NEW_LAMBDA).find(NEW_LAMBDA, 0.1));
+        assertEquals(
+                "weight from ?!Parcel.weight by Double",
+                older.scope().raw().read(older.map().ref()).getString(1));
     }
 }

@@ -11,6 +11,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,10 +182,12 @@ final class EntryWrites<V> {
                         pace,
                         tx,
                         () -> pace.after(indexes.stored(source, oldView, null))
-                                .thenAcceptBoth(
-                                        pace.after(indexes.stored(source, nextView, draft)),
-                                        (before, after) ->
-                                                edits = indexes.plan(tx, write.key(), found, before, after)));
+                                .<@Nullable StoredRecord, @Nullable StoredRecord>thenCombine(
+                                        pace.after(indexes.stored(source, nextView, draft)), (before, after) -> {
+                                            edits = indexes.plan(tx, write.key(), found, before, after);
+                                            return after;
+                                        })
+                                .thenCompose(after -> indexes.markRounding(tx, write.key(), found.tag(), after)));
             }
 
             void makeValue() {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>If the index is on a component, the key is a {@link ComponentKey}. Any other function that is declared for it must agree.
  *   <li>Otherwise the declared function is given the value as this program would read it.
- *   <li>Programs read a widened {@code float} differently. So a value is refused if its keys depend on how that is rounded.
+ *   <li>Programs read a widened {@code float} differently. So a value is refused if its keys depend on how that is rounded. If the header
+ *       lists no such float, it is the search that is refused: see {@link RoundingMarks}.
  * </ol>
  */
 final class IndexKeys<V> {
@@ -35,8 +36,20 @@ final class IndexKeys<V> {
     private final Set<String> widened;
     private final boolean mayRound;
 
+    /** Of the components that the header does not list: those in which this program has floats, and those in which only an older one has. */
+    final Set<String> floatsUnlisted;
+
+    final Set<String> widenedUnlisted;
+
+    /** Whether the header is known to have a mark for the latter. */
+    volatile boolean isMarked;
+
     private IndexKeys(
-            IndexDeclaration heaps, Class<V> type, @Nullable ComponentKey component, @Nullable Index<V, ?> function) {
+            Set<String> widenedHere,
+            IndexDeclaration heaps,
+            Class<V> type,
+            @Nullable ComponentKey component,
+            @Nullable Index<V, ?> function) {
         this.heaps = heaps;
         this.type = type;
         this.component = component;
@@ -45,15 +58,20 @@ final class IndexKeys<V> {
         widened = new HashSet<>(heaps.floats());
         widened.removeAll(own);
         mayRound = !own.isEmpty() || !widened.isEmpty();
+        floatsUnlisted = new HashSet<>(own);
+        floatsUnlisted.removeAll(heaps.floats());
+        widenedUnlisted = new HashSet<>(component == null ? widenedHere : Set.of());
+        widenedUnlisted.removeAll(heaps.floats());
     }
 
     /** Null if this program can't work them out. It throws if the two declarations show that they are of different indexes. */
-    static <V> @Nullable IndexKeys<V> of(IndexDeclaration heaps, @Nullable Index<V, ?> declared, Class<V> type) {
+    static <V> @Nullable IndexKeys<V> of(
+            Set<String> widenedHere, IndexDeclaration heaps, @Nullable Index<V, ?> declared, Class<V> type) {
         String component = heaps.component();
         if (declared == null)
             return component == null
                     ? null
-                    : new IndexKeys<>(heaps, type, ComponentKey.of(component, heaps.keys()), null);
+                    : new IndexKeys<>(widenedHere, heaps, type, ComponentKey.of(component, heaps.keys()), null);
         if (heaps.isOfEarlierRelease()) component = declared.component;
         boolean isAccessor = component != null && declared.component != null;
         boolean isSameType = declared.codec.matches(heaps.keys());
@@ -61,17 +79,18 @@ final class IndexKeys<V> {
             throw new DeclarationException(
                     "the heap has the index '" + heaps.name() + " by " + heaps.keys() + "', not '" + heaps.name()
                             + " by " + declared.codec.declaration() + "'" + declared.codec.advice());
-        if (component == null) return new IndexKeys<>(heaps, type, null, declared);
+        if (component == null) return new IndexKeys<>(widenedHere, heaps, type, null, declared);
         if (isAccessor && !component.equals(declared.component))
             throw new DeclarationException("the heap has the index " + heaps.name() + " on the component " + component
                     + ", not on " + declared.component + ". Give this one another name");
         String keys = isSameType ? declared.codec.declaration() : heaps.keys();
-        return new IndexKeys<>(heaps, type, ComponentKey.of(component, keys), isAccessor ? null : declared);
+        return new IndexKeys<>(
+                widenedHere, heaps, type, ComponentKey.of(component, keys), isAccessor ? null : declared);
     }
 
     /** For one that the heap does not have yet. */
-    static <V> IndexKeys<V> unbuilt(Index<V, ?> declared, Class<V> type) {
-        return requireNonNull(of(IndexDeclaration.of(declared, type), declared, type));
+    static <V> IndexKeys<V> unbuilt(Set<String> widenedHere, Index<V, ?> declared, Class<V> type) {
+        return requireNonNull(of(widenedHere, IndexDeclaration.of(declared, type), declared, type));
     }
 
     /** Whether the declarations alone show that this program's index is the heap's. */
@@ -114,7 +133,23 @@ final class IndexKeys<V> {
         NavigableSet<byte[]> keys = asDeclared(value, inMap);
         V other = mayRound ? value.roundedOtherwise(type, floatsElsewhere) : null;
         if (other == null || keys.equals(requireNonNull(function).treeKeys(other, inMap))) return keys;
-        throw new WrongTypeException("the keys of this " + value + " in the index " + this + " depend on a number that"
+        throw dependOnRounding("this " + value);
+    }
+
+    /** Whether a program that has floats which the header does not list would expect other keys. */
+    boolean needsMark(@Nullable StoredRecord value, byte[] inMap) {
+        if (value == null || widenedUnlisted.isEmpty() || isMarked) return false;
+        try {
+            V rounded = value.roundedOtherwise(type, widenedUnlisted);
+            return rounded != null
+                    && !asDeclared(value, inMap).equals(requireNonNull(function).treeKeys(rounded, inMap));
+        } catch (RuntimeException hasNoKeysOnceRounded) {
+            return true;
+        }
+    }
+
+    WrongTypeException dependOnRounding(String values) {
+        return new WrongTypeException("the keys of " + values + " in the index " + this + " depend on a number that"
                 + " is a float in one program and a double in another" + REPLACE_IT
                 + ", in a program that has the double");
     }

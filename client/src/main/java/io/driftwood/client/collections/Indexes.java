@@ -20,6 +20,7 @@ import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Floats;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.StoredRecord;
@@ -68,10 +69,7 @@ final class Indexes<V> implements AutoCloseable {
     static final long BUILDING = 2;
 
     /** The header's long: a bit for each index that is ready. */
-    private static final int READY = 0;
-
-    /** B8: so that beside any number of undeclared indexes, a value may still have eight keys. */
-    private static final int MOST_SHARES = 256;
+    static final int READY = 0;
 
     private final Schema schema;
     private final Scope kept;
@@ -80,6 +78,7 @@ final class Indexes<V> implements AutoCloseable {
     private final Class<V> type;
     private final String typeName;
     private final StoredRecords records;
+    private final Set<String> widened;
     private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
 
     /** The keys of each that is declared, for as long as the heap does not have it. */
@@ -129,13 +128,16 @@ final class Indexes<V> implements AutoCloseable {
         this.type = type;
         typeName = Declaration.nameOf(type);
         records = new StoredRecords(schema);
+        widened = Floats.widenedIn(schema, type);
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
                     + " or a change to a value's field would leave them out of date");
         for (Index<V, ?> index : indexes)
             if (declared.put(index.name, index) != null)
                 throw new DeclarationException("two indexes are both called " + index);
-        unbuilt = indexes.stream().map(index -> IndexKeys.unbuilt(index, type)).toList();
+        unbuilt = indexes.stream()
+                .map(index -> IndexKeys.unbuilt(widened, index, type))
+                .toList();
     }
 
     private static boolean isImmutable(Class<?> type) {
@@ -193,7 +195,16 @@ final class Indexes<V> implements AutoCloseable {
         Parts.inSteps("the build of the map's indexes", () -> {
             // By their numbers, since another program may finish these too, and build their successors.
             halfDropped.forEach(this::drop);
-            for (Index<V, ?> index : wanted) if (!isReady(named(index.name))) build(index);
+            BuildTurn.take(
+                    schema.heap(),
+                    header,
+                    now -> {
+                        learn(now);
+                        return !wanted.stream().allMatch(index -> isReady(named(index.name)));
+                    },
+                    () -> {
+                        for (Index<V, ?> index : wanted) if (!isReady(named(index.name))) build(index);
+                    });
             return true;
         });
     }
@@ -247,7 +258,7 @@ final class Indexes<V> implements AutoCloseable {
     private Stored<V> learn(int number, @Nullable Ref root, View header) {
         IndexDeclaration heaps = IndexDeclaration.in(header, number + 1);
         if (root == null) return new Stored<>(1L << number, heaps.name(), null, null, false);
-        IndexKeys<V> keys = IndexKeys.of(heaps, declared.get(heaps.name()), type);
+        IndexKeys<V> keys = IndexKeys.of(widened, heaps, declared.get(heaps.name()), type);
         Merger merger = new Merger(new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS));
         return new Stored<>(1L << number, heaps.name(), merger, keys, heaps.isOfEarlierRelease());
     }
@@ -290,6 +301,7 @@ final class Indexes<V> implements AutoCloseable {
         for (; found != null && hasLeftHeader(caller, found); found = named(index.name)) reload(caller);
         if (found == null || found.merger == null || found.keys == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
+        new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller);
         // It may have been empty, out of reach or not there when the map was opened.
         new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline)
                 .ruleOutMissingKeys(progressOf(found.merger.tree));
@@ -373,6 +385,15 @@ final class Indexes<V> implements AutoCloseable {
         }
     }
 
+    /** What has to be in the header before an entry of a leaf with this tag gets the value. */
+    CompletableFuture<?> markRounding(TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
+        List<CompletableFuture<Void>> marks = new ArrayList<>(0);
+        for (Stored<V> each : stored)
+            if ((tag & each.bit) != 0 && each.keys != null && !isDropped(each) && each.keys.needsMark(value, inMap))
+                marks.add(new RoundingMarks(schema.heap(), header, each.field(), each.keys).mark(tx));
+        return Parts.all(marks.stream());
+    }
+
     /** Begins to look up the keys that must change for an entry to go from one value to another. */
     List<Edit> plan(
             TypedTransaction tx, byte[] inMap, Lookup found, @Nullable StoredRecord old, @Nullable StoredRecord next) {
@@ -402,27 +423,14 @@ final class Indexes<V> implements AutoCloseable {
         return edits;
     }
 
-    /**
-     * B8. It counts some keys that are known already, and those that it can work out. The keys in any others can't be
-     * counted, so a build beside them has only a share of the limits. All such shares come to less than the limits over
-     * again, and a removal may be twice the limits, as a replacement is.
-     */
+    /** B8. It counts some keys that are known already, and those that it can work out. */
     private void checkSize(
             Map<IndexKeys<V>, NavigableSet<byte[]>> known, @Nullable StoredRecord value, byte[] inMap, int undeclared) {
         if (value == null) return;
         List<byte[]> keys = new ArrayList<>();
         known.values().forEach(keys::addAll);
         for (IndexKeys<V> index : countable()) if (!known.containsKey(index)) keys.addAll(index.toCount(value, inMap));
-        long bytes = 0;
-        for (byte[] key : keys) bytes += key.length;
-        if (keys.size() > Limit.INDEX_KEYS.max())
-            throw new BadArgumentException(Limit.INDEX_KEYS.exceededBy(keys.size()));
-        if (bytes > Limit.INDEX_KEY_BYTES.max())
-            throw new BadArgumentException(Limit.INDEX_KEY_BYTES.exceededBy(bytes));
-        int shares = Math.min(MOST_SHARES, (undeclared + 1) * (undeclared + 1));
-        if (keys.size() > Limit.INDEX_KEYS.max() / shares || bytes > Limit.INDEX_KEY_BYTES.max() / shares)
-            throw new BadArgumentException("a value has too many index keys for a build beside " + undeclared
-                    + " indexes that the map was not opened with. Open it with those too, or drop them first");
+        IndexLimits.check(keys, undeclared);
     }
 
     private List<IndexKeys<V>> countable() {
@@ -536,7 +544,7 @@ final class Indexes<V> implements AutoCloseable {
         if (named(index.name) != null) return false;
         int field = now.refCount();
         if (field > Limit.MAP_INDEXES.max()) throw new BadArgumentException(Limit.MAP_INDEXES.reached());
-        tx.grow(header, field + 1, 1, field + 1);
+        BuildTurn.makeRoomForIndex(tx, now);
         tx.setRef(
                 header,
                 field,

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,21 @@ public final class Floats {
                 if (HOLDS_FLOAT.matcher(members.get(i).type().declaration()).find())
                     names.add(nameOf(each.getRecordComponents()[i]));
         }
+        return names;
+    }
+
+    /** Those in which this program has none, but the heap's declaration has. */
+    public static SortedSet<String> widenedIn(Schema schema, Class<?> type) {
+        Set<Class<?>> closure = new HashSet<>();
+        RecordShape.gather(type, closure);
+        Set<String> records = closure.stream().map(RecordShape::nameOf).collect(Collectors.toSet());
+        SortedSet<String> names = new TreeSet<>();
+        for (TypeRegistry.Entry entry : schema.registry()) {
+            if (!records.contains(entry.name())) continue;
+            for (Component each : Component.layOut(entry.fields()))
+                if (HOLDS_FLOAT.matcher(each.type()).find()) names.add(entry.name() + "." + each.name());
+        }
+        names.removeAll(in(type));
         return names;
     }
 
