@@ -1,6 +1,6 @@
 # changed-index-misses-entries: an index whose function had changed missed entries
 
-**Status.** Open. A change that a sample shows is refused.
+**Status.** Open. A change is refused if any entry shows it when the map is opened.
 
 **Found by** an independent check.
 
@@ -8,12 +8,17 @@
 
 **Cause.** The heap can't hold a function, and nothing compared the function with the index's contents.
 
-**Fix.** `open` tries the function on up to 16 entries of the first and the last leaf, of both the index and the map. So it sees other keys, fewer keys and more keys. A key that seems to be missing is looked up again in a transaction, so a writer can't cause a false refusal. If the map was empty or the index not built, a search takes the sample. Every search also checks that each entry which it gives has the key.
+**Fix.** At first `open` tried the function on a sample of 64 entries, and took an outage for a pass. It now tries every entry of the index and of the map (`IndexCheck`), so it sees other keys, fewer keys and more keys.
+A key that seems to be missing is looked up again in a transaction, so a writer can't cause a false refusal. If the map was empty or out of reach, or the index not built, the first search checks the map, and gives no answer until that is done. Every search also checks that each entry which it gives has the key.
 
-What stays open is a change that no sampled entry shows, or a sample that can't be read during an outage. A search can then miss entries, and that program's writes can hide entries from the others.
+What stays open takes two programs that run at once, with functions that agreed on every entry when the later one opened the map. An entry that one of them then writes can be missed by the other's searches, until that one opens the map again.
 
-Two ways to close that were weighed and not built. A fingerprint of the function's bytecode changes with the compiler and with a renamed component, and misses a change in a method that the function calls, so it would refuse sound programs and pass unsound ones. To try every entry at each `open` costs as much as a build, and says nothing of the values that come later, which is the case in the failing test.
+No search that leaves an entry unread can close this. A function is known only by calling it, and the writer has never called the searcher's, so any entry that the searcher has not tried may have the key. Writers keep no list of their changes, so to find those entries is to read the whole map.
+For 300,000 entries that took 3.8 to 10 s on a crowded machine. At each search, no transaction on such a map would end by its deadline.
+A fingerprint of the bytecode changes with the compiler, misses a change in a method that the function calls, and can't be had for `Index.ofEach`. What is left to try is a log of each index's changes, which searchers check from where they left off.
 
-**Tests.** `ChangedIndexTest.aLambdaThatGivesOtherOrFewerOrMoreKeysIsRefused`, `oneThatOpenedAnEmptyMapIsRefusedAtItsSearch` and `aSearchGivesNoEntryThatLacksItsKey` fail without the fix. The case that first showed it passes on real processes. `aChangeThatTheSampleMissesHidesNoEntry` is expected to fail.
+**Tests.** `ChangedIndexTest.aLambdaThatGivesOtherOrFewerOrMoreKeysIsRefused`, `oneThatOpenedAnEmptyMapIsRefusedAtItsSearch` and `aSearchGivesNoEntryThatLacksItsKey` fail without any check, and `soIsOneThatDiffersForOneEntryOfMany` with the sample.
+The case that first showed it passes on real processes. `aChangeThatOnlyALaterEntryShowsHidesNoEntry` is expected to fail.
 
-**Cost.** For each index that is not on an accessor, `open` reads up to four leaves and 64 values, and looks up to 256 keys up. If a shard of those is away, it waits for one deadline, and then opens. A search calls the function once for each entry that it gives.
+**Cost.** For each index that is not on an accessor, `open` reads the whole index and the whole map, with their values. That is the time above, against 12 s for the build. If a shard is away, it waits for one deadline, and then opens, but that index's searches are refused until the shard is back.
+An index that the last release left with one wrong key is now always refused, and must be dropped.

@@ -112,7 +112,7 @@ class ChangedIndexTest extends IndexCase {
 
     @Test
     @KnownBug("changed-index-misses-entries")
-    void aChangeThatTheSampleMissesHidesNoEntry() {
+    void aChangeThatOnlyALaterEntryShowsHidesNoEntry() {
         try {
             assertEquals(List.of("late"), changedWhereNoEntryShowsIt().find(LOWERED, "hull"));
         } catch (DeclarationException refusal) {

@@ -41,12 +41,12 @@ class ConcurrentBuildsTest {
                     begun.thenRunAsync(() -> open(Schema.declare(other, Crate.class), same, () -> {}));
             // For longer than a builder that has died is waited for.
             open(schema, map.ref(), () -> {
-                if (begun.complete(true))
-                    second.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+                if (!begun.complete(true)) return;
+                second.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+                assertEquals(0, commitsOfSecond.get());
             });
             second.join();
         }
-        assertEquals(0, commitsOfSecond.get());
     }
 
     @Test

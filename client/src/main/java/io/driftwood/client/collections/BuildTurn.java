@@ -37,21 +37,25 @@ final class BuildTurn {
 
     /** This is a stored format. A turn that has ended has no beats. */
     private record Pulse(int turn, int beats) {
+        static byte[] bytesIn(View header) {
+            return header.bytesCount() > header.refCount() ? header.getBytes(header.refCount()) : new byte[0];
+        }
+
         static Pulse in(View header) {
-            if (header.bytesCount() <= header.refCount()) return new Pulse(0, 0);
-            ByteBuffer bytes = ByteBuffer.wrap(header.getBytes(header.refCount()));
-            return new Pulse(bytes.getInt(), bytes.getInt());
+            ByteBuffer bytes = ByteBuffer.wrap(bytesIn(header));
+            return bytes.hasRemaining() ? new Pulse(bytes.getInt(), bytes.getInt()) : new Pulse(0, 0);
+        }
+
+        byte[] toBytes() {
+            return ByteBuffer.allocate(2 * Integer.BYTES)
+                    .putInt(turn)
+                    .putInt(beats)
+                    .array();
         }
 
         void store(Transaction tx, Ref header, int field) {
             tx.grow(header, field, 1, field + 1);
-            tx.setBytes(
-                    header,
-                    field,
-                    ByteBuffer.allocate(2 * Integer.BYTES)
-                            .putInt(turn)
-                            .putInt(beats)
-                            .array());
+            tx.setBytes(header, field, toBytes());
         }
     }
 
@@ -97,14 +101,12 @@ final class BuildTurn {
         }
     }
 
+    /** It is no transaction, since of many that try at once each would have to wait for the others. */
     private static boolean claim(Scope scope, View seen) {
-        return scope.transact(tx -> {
-            View header = tx.read(seen.ref());
-            Pulse now = Pulse.in(header);
-            if (!now.equals(Pulse.in(seen))) return false;
-            new Pulse(now.turn + 1, 1).store(tx, header.ref(), header.refCount());
-            return true;
-        });
+        int field = seen.refCount();
+        if (seen.bytesCount() <= field) scope.grow(seen.ref(), field, 1, field + 1);
+        return scope.compareAndSetBytes(
+                seen.ref(), field, Pulse.bytesIn(seen), new Pulse(Pulse.in(seen).turn + 1, 1).toBytes());
     }
 
     private void beatLater() {
