@@ -10,8 +10,13 @@
 
 **Fix.** Every record that is read is remembered again, for as long as it lives. The bound, and the signs that lifted it, are gone.
 
+A weak reference for each brought [read-records-fill-java-heap](read-records-fill-java-heap.md) back: its program ran out of memory at the 755th value. So records of only numbers that have outlived a collection are kept in bundles of 31, of which one is held weakly and the others strongly (`WeakRecords`). When that one dies, the others get weak references again.
+
 Two cheaper ways were weighed. To refuse every record that may have been forgotten would end inheritance in any program that has run for a while. A filter of identity hashes fills up, and then does the same.
 
 **Tests.** `InheritanceTest.aRecordThatWasReadLongBeforeThereWasANewerProgramInheritsNothing` fails without the fix. `ReadRecordsTest.noRecordThatIsHeldIsForgotten` replaces the two tests of the bound.
 
-**Cost.** The memory that [read-records-fill-java-heap](read-records-fill-java-heap.md) had saved: about 36 bytes for each record that a program has read and still holds.
+`oneThatOutlivesThoseReadWithItIsRememberedAndAllAreLetGoInTheEnd` is for the bundles.
+
+**Cost.** Each record that a program has read and still holds takes about 36 bytes more, or 7 in a bundle. It takes about 80 once the program has copied a record of that class, as `putAsync` and `load` may.
+The JVM's collector again has a weak reference to clear for each record that was read, which lengthens its pauses: see [moved-record-inherits](moved-record-inherits.md). The memory is given back only as more of that class are read.

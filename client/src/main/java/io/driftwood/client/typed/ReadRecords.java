@@ -1,13 +1,10 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Ref;
-import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +32,18 @@ final class ReadRecords {
     };
 
     /** Several, so that threads seldom share one. Each is guarded by itself. */
-    private final List<Queue<WeakReference<Object>>> queues = Stream.<Queue<WeakReference<Object>>>generate(
-                    ArrayDeque::new)
-            .limit(8)
-            .toList();
+    private final List<WeakRecords> stripes;
 
     private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
 
     // Most records are never asked about, so they go into a table only when one is. Guarded by this.
     private final WeakTable<Boolean> table = new WeakTable<>();
+
+    ReadRecords(Class<?> type) {
+        boolean isOfNumbers = Stream.of(type.getRecordComponents())
+                .allMatch(each -> each.getType().isPrimitive());
+        stripes = Stream.generate(() -> new WeakRecords(isOfNumbers)).limit(8).toList();
+    }
 
     /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
     void addLonger(Object record, AddedFields.Known fields) {
@@ -72,13 +72,9 @@ final class ReadRecords {
     }
 
     void add(Object record) {
-        Queue<WeakReference<Object>> latest =
-                queues.get(Math.floorMod(System.identityHashCode(Thread.currentThread()), queues.size()));
-        synchronized (latest) {
-            while (!latest.isEmpty() && latest.element().refersTo(null)) latest.remove();
-            // The first that is still alive goes to the back, so that it does not shield those behind it.
-            if (!latest.isEmpty()) latest.add(latest.remove());
-            latest.add(new WeakReference<>(record));
+        WeakRecords own = stripes.get(Math.floorMod(System.identityHashCode(Thread.currentThread()), stripes.size()));
+        synchronized (own) {
+            own.add(record);
         }
     }
 
@@ -91,12 +87,9 @@ final class ReadRecords {
     synchronized boolean has(Object record) {
         Ref handle = firstHandleOf(record);
         if ((handle != null && handle.isTiedTo(record)) || fieldsIfLonger(record) != null) return true;
-        for (Queue<WeakReference<Object>> latest : queues) {
-            synchronized (latest) {
-                while (!latest.isEmpty()) {
-                    Object alive = latest.remove().get();
-                    if (alive != null) table.put(alive, true);
-                }
+        for (WeakRecords stripe : stripes) {
+            synchronized (stripe) {
+                stripe.drain(alive -> table.put(alive, true));
             }
         }
         return table.get(record) != null;
