@@ -9,7 +9,6 @@ import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -81,7 +80,6 @@ class NestedKeysTest extends IndexCase {
     }
 
     @Test
-    @KnownBug("widened-float-in-nested-key")
     void aProgramThatHasWidenedAFloatInTheKeyOpensTheIndex() {
         @HeapName("Depth")
         record OldDepth(float metres) {}

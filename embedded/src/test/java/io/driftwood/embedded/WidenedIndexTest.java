@@ -15,10 +15,13 @@ import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One of the programs that share an index has widened a number. */
@@ -220,5 +223,60 @@ class WidenedIndexTest extends IndexCase {
         assertEquals(
                 "weight from ?!Parcel.weight by Double",
                 older.scope().raw().read(older.map().ref()).getString(1));
+    }
+
+    @HeapName("Spot")
+    record OldSpot(String quay, int row, float depth, float tide) implements Comparable<OldSpot> {
+        @Override
+        public int compareTo(OldSpot other) {
+            return new NewSpot(quay, row, depth, tide)
+                    .compareTo(new NewSpot(other.quay, other.row, other.depth, other.tide));
+        }
+    }
+
+    @HeapName("Spot")
+    record NewSpot(String quay, long row, double depth, double tide) implements Comparable<NewSpot> {
+        @Override
+        public int compareTo(NewSpot other) {
+            return Comparator.comparing(NewSpot::quay)
+                    .thenComparingLong(NewSpot::row)
+                    .thenComparingDouble(NewSpot::depth)
+                    .thenComparingDouble(NewSpot::tide)
+                    .compare(this, other);
+        }
+    }
+
+    @Immutable
+    @HeapName("Buoy")
+    record OldBuoy(OldSpot spot) {}
+
+    @Immutable
+    @HeapName("Buoy")
+    record NewBuoy(NewSpot spot) {}
+
+    @Test
+    void bothSearchKeysWithFloatsInsideThemWhicheverHasBuiltTheIndex() {
+        open(OldBuoy.class, Index.of("spot1", OldSpot.class, OldBuoy::spot));
+        Program<NewBuoy> writer = open(NewBuoy.class, Index.of("spot2", NewSpot.class, NewBuoy::spot));
+        double[] numbers = {-1e300, -1e-300, 0, Math.nextDown(0.1), 0.1, Math.nextUp(0.1), 0.5, Double.NaN};
+        Random random = new Random(1);
+        List<NewSpot> spots = Stream.generate(() -> new NewSpot(
+                        "q".repeat(random.nextInt(2)),
+                        random.nextInt(2),
+                        numbers[random.nextInt(numbers.length)],
+                        numbers[random.nextInt(numbers.length)]))
+                .limit(120)
+                .toList();
+        for (int i = 0; i < 100; i++) writer.put("k" + i, new NewBuoy(spots.get(i)));
+        List<NewSpot> bounds = spots.subList(80, 120);
+        List<OldSpot> oldBounds = bounds.stream()
+                .map(it -> new OldSpot(it.quay, (int) it.row, (float) it.depth, (float) it.tide))
+                .toList();
+        for (String name : List.of("spot1", "spot2")) {
+            Index<OldBuoy, OldSpot> floats = Index.of(name, OldSpot.class, OldBuoy::spot);
+            assertSearchesEqualScans(open(OldBuoy.class, floats), floats, OldBuoy::spot, oldBounds);
+            Index<NewBuoy, NewSpot> doubles = Index.of(name, NewSpot.class, NewBuoy::spot);
+            assertSearchesEqualScans(open(NewBuoy.class, doubles), doubles, NewBuoy::spot, bounds);
+        }
     }
 }

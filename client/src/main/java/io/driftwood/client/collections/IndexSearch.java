@@ -12,17 +12,14 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One search of an index. It gives an entry only if this program's function has a key in the range for it. */
 record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, I> index, Range<I> range) {
-    /** An entry, its key in the tree, and the key that it would have in a tree of this program's type of keys. */
-    private record Hit<E>(E entry, byte[] key, byte[] ownKey) {
-        boolean tiesWith(Hit<?> other) {
-            return Arrays.equals(key, 0, Index.inMapAt(key), other.key, 0, Index.inMapAt(other.key));
-        }
-    }
+    /** An entry, and the key that it would have in a tree of this program's type of keys. */
+    private record Hit<E>(E entry, byte[] ownKey) {}
 
     <K> Stream<HeapEntry<K, V>> run(
             BiFunction<Merger, Scan.Bounds, Scan> scanner, Function<Scan.Item, HeapEntry<K, V>> decode) {
@@ -33,9 +30,11 @@ record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, 
             searched = ready();
             scan = scanner.apply(searched.merger(), widthsOf(searched).boundsOf(range));
         }
-        if (!widthsOf(searched).isCoarser()) return hits(searched, scan, decode, Hit::entry);
-        Ties<HeapEntry<K, V>> ties =
-                new Ties<>(hits(searched, scan, decode, hit -> hit).iterator(), range.bounds());
+        if (!widthsOf(searched).hasTies()) return hits(searched, scan, decode, Hit::entry);
+        Ties<HeapEntry<K, V>> ties = new Ties<>(
+                hits(searched, scan, decode, hit -> hit).iterator(),
+                range.bounds(),
+                widthsOf(searched).tie());
         return Batches.stream(ties::next, Hit::entry);
     }
 
@@ -71,17 +70,19 @@ record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, 
                     NavigableSet<byte[]> own = index.treeKeys(entry.value(), Index.keyInMap(item.key()));
                     if (hasOtherWidth ? own.size() != 1 : !own.contains(item.key()))
                         throw searched.keys().mismatch();
-                    return finish.apply(new Hit<>(entry, item.key(), hasOtherWidth ? own.first() : item.key()));
+                    return finish.apply(new Hit<>(entry, hasOtherWidth ? own.first() : item.key()));
                 });
     }
 
-    /** Takes the entries that share a key in the index, and gives those that are in the range, in the order of this program's keys. */
+    /** Takes the entries whose keys round alike, and gives those that are in the range, in the order of this program's keys. */
     private static final class Ties<E> {
         private final Iterator<Hit<E>> hits;
         private final Scan.Bounds range;
+        private final UnaryOperator<byte[]> tie;
         private @Nullable Hit<E> ahead;
 
-        Ties(Iterator<Hit<E>> hits, Scan.Bounds range) {
+        Ties(Iterator<Hit<E>> hits, Scan.Bounds range, UnaryOperator<byte[]> tie) {
+            this.tie = tie;
             this.hits = hits;
             this.range = range;
         }
@@ -93,7 +94,8 @@ record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, 
             ahead = null;
             while (ahead == null && hits.hasNext()) {
                 Hit<E> hit = hits.next();
-                if (tied.isEmpty() || hit.tiesWith(tied.get(0))) tied.add(hit);
+                if (tied.isEmpty() || Arrays.equals(tie.apply(hit.ownKey), tie.apply(tied.get(0).ownKey)))
+                    tied.add(hit);
                 else ahead = hit;
             }
             if (tied.isEmpty()) return null;
