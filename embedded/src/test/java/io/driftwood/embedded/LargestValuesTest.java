@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,9 +19,9 @@ import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +52,6 @@ class LargestValuesTest {
     record Picture(Label label, byte[] pixels) {}
 
     @Test
-    @KnownBug("large-value-not-replaced")
     void aLargeMutableValueWithANestedRecordIsReplaced(Driftwood heap) {
         Schema schema = Schema.declare(heap, Picture.class);
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
@@ -61,6 +61,11 @@ class LargestValuesTest {
             assertDoesNotThrow(() -> {
                 map.put(scope, "a", picture);
             });
+            map.putAsync(scope, "a", new Picture(new Label("dock"), picture.pixels))
+                    .join();
+            assertEquals(new Label("dock"), requireNonNull(map.get(scope, "a")).label);
+            map.putAll(scope, Map.of("a", picture));
+            assertEquals(picture.label, requireNonNull(map.get(scope, "a")).label);
         }
     }
 

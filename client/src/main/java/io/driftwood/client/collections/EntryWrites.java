@@ -8,6 +8,7 @@ import io.driftwood.client.Lookup;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
@@ -48,21 +49,29 @@ final class EntryWrites<V> {
 
     /** The keys must differ. It gives what the first had, whether or not its condition held. */
     CompletableFuture<@Nullable Handle<V>> make(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
+        return make(pace, tx, writes, null);
+    }
+
+    /** @param apart unless it is null, it makes the new objects beforehand, so that the commit need not carry them */
+    CompletableFuture<@Nullable Handle<V>> make(
+            Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, @Nullable Scope apart) {
         // A caller that blocks keeps the body's other threads out throughout, and so never has to start again.
-        if (!pace.blocks()) return new Call(pace, tx, writes).runBesideTheBody();
+        if (!pace.blocks()) return new Call(pace, tx, writes, apart).runBesideTheBody();
         return completedFuture(
-                tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes).run())));
+                tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes, apart).run())));
     }
 
     private final class Call {
         private final Pace pace;
         private final TypedTransaction tx;
+        private final @Nullable Scope apart;
         private final TreeChanges changes;
         private final List<EntryWrite<V>> writes;
         private final List<Key> keys = new ArrayList<>();
         private final List<Key> changing = new ArrayList<>();
 
-        Call(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
+        Call(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, @Nullable Scope apart) {
+            this.apart = apart;
             this.pace = pace;
             this.tx = tx;
             this.writes = writes;
@@ -87,11 +96,12 @@ final class EntryWrites<V> {
                     .thenCompose(done -> pace.afterEach(changing, Key::encode))
                     .thenCompose(done -> pace.afterEach(changing, Key::planIndexes))
                     .thenCompose(done -> pace.afterEach(changing, key -> indexes.await(tx, key.edits)))
+                    .thenCompose(done -> pace.afterEach(changing, Key::makeValueApart))
                     .thenCompose(done -> tx.raw().exclusivelyAsync(this::apply))
                     .<@Nullable Handle<V>>thenCompose(isApplied -> isApplied
                             ? completedFuture(
                                     Handle.ofNullable(type, keys.get(0).found.value()))
-                            : new Call(pace, tx, writes).run());
+                            : new Call(pace, tx, writes, apart).run());
         }
 
         private CompletableFuture<Lookup> lookUp(EntryWrite<V> write) {
@@ -190,7 +200,14 @@ final class EntryWrites<V> {
                                 .thenCompose(after -> indexes.markRounding(tx, write.key(), found.tag(), after)));
             }
 
+            CompletableFuture<?> makeValueApart() {
+                if (apart == null || draft == null) return Pace.DONE;
+                return Parts.reshapeAsync(apart.async().allocate(Place.near(found.table()), draft))
+                        .thenAccept(made -> next = tx.raw().keep(made));
+            }
+
             void makeValue() {
+                if (next != null) return;
                 Handle<V> given = write.value().handle();
                 if (draft != null) next = tx.raw().create(Place.near(found.table()), draft);
                 // A later call may give it back.

@@ -12,6 +12,7 @@ import io.driftwood.client.Lookup;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
+import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Fetch;
@@ -140,13 +141,28 @@ final class MapWriter<V> {
 
         /** B8. To split so many leaves may take minutes, which is left to a caller that blocks. */
         private CompletableFuture<@Nullable Handle<V>> transactOrLighten() {
-            CompletableFuture<@Nullable Handle<V>> first = transact();
+            CompletableFuture<@Nullable Handle<V>> first = transactOrSendApart();
             if (!pace.blocks()) return first;
             return first.exceptionallyCompose(failure -> Parts.cause(failure) instanceof BadArgumentException refusal
                             && SmallerLeaves.wouldHelp(refusal)
                             && makeLighter()
                     ? transact()
                     : first);
+        }
+
+        /** The commit validates a mutable value that is replaced by its whole image, and may have no room for the new one too. */
+        private CompletableFuture<@Nullable Handle<V>> transactOrSendApart() {
+            CompletableFuture<@Nullable Handle<V>> first = transact();
+            if (!write.replaces() || !indexes.areNone()) return first;
+            return first.exceptionallyCompose(failure -> {
+                if (!(Parts.cause(failure) instanceof BadArgumentException refusal && SmallerLeaves.wouldHelp(refusal)))
+                    return first;
+                Scope apart = Parts.scopeFor(tree.schema.heap(), scope);
+                return Pace.DONE
+                        .<@Nullable Handle<V>>thenCompose(now -> pace.<@Nullable Handle<V>>transact(
+                                scope, tx -> inTransaction.make(pace, tx, List.of(write), apart)))
+                        .whenComplete((old, again) -> apart.close());
+            });
         }
 
         private boolean makeLighter() {

@@ -66,8 +66,18 @@ final class Parts {
         try {
             return step.get();
         } catch (OutcomeUnknownException e) {
-            throw new RefusedException("a change to the collection's shape was not answered: " + e.getMessage());
+            throw unanswered(e);
         }
+    }
+
+    static <T> CompletableFuture<T> reshapeAsync(CompletableFuture<T> step) {
+        return step.exceptionallyCompose(failure -> cause(failure) instanceof OutcomeUnknownException unknown
+                ? CompletableFuture.failedFuture(unanswered(unknown))
+                : step);
+    }
+
+    private static RefusedException unanswered(OutcomeUnknownException step) {
+        return new RefusedException("a change to the collection's shape was not answered: " + step.getMessage());
     }
 
     /** Runs writes that each can be seen, and can be made again. So no failure on the way may say that nothing happened. */
