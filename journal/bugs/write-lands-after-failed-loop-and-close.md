@@ -1,6 +1,6 @@
-# write-lands-after-failed-loop-and-close: a write of a failed loop can land after `close` has returned
+# write-lands-after-failed-loop-and-close: a write of a failed loop could land after `close` had returned
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,10 +8,8 @@
 
 **Cause.** Only the search for a successor said the farewell of a program whose loop had failed. A client that was closed first, or had `neverRejoin`, never left.
 
-**Fix.** The last program's farewell is now said in those cases too, on a new connection, and `close` waits for it for up to three seconds. That is enough if the shortage has passed, or if the loop failed of something else.
+**Fix.** The last program's farewell is now said in those cases too, and `close` waits for it for up to three seconds. The first fix opened a new connection for that, with threads of its own and so a new pool of buffers. It failed whenever the shortage outlasted the close. `StandIn` now takes its turns on the failed loop's own last thread, where it starts no other, and reuses the buffers that the loop has given back. To try for ever would hang a program that frees its memory only after the close. To wait for the length of the lease proves nothing, since only the directory's clock ends it.
 
-What is still open: the new connection needs a thread and direct memory. If the shortage lasts through the close, the farewell fails, the client logs that the program could not leave, and `close` returns. The program that first showed the bug holds all direct memory until then, so it still shows it. To try for ever would hang such a program. To wait for the length of the lease proves nothing, since only the directory's clock ends it. A thread and buffers that are set aside for the farewell have not been tried.
+**Test.** `FailedLoopTest.itsProgramHasLeftWhenCloseReturns` and `itsProgramHasLeftEvenIfTheShortageOutlastsTheClose`.
 
-**Tests.** `FailedLoopTest.itsProgramHasLeftWhenCloseReturns`. `itsProgramHasLeftEvenIfTheShortageOutlastsTheClose` shows what is open.
-
-**Cost.** After a failed loop, `close` can take three seconds, as any other can.
+**Cost.** After a failed loop, `close` can take six seconds if the directory is out of reach. As after any close that cannot reach it, the program then stays until it expires.

@@ -1,6 +1,5 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.ExitHook;
 import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
@@ -21,8 +20,6 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
     private static final long REJOIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
-    /** As long as any close tries to leave. */
-    private static final long LAST_FAREWELL_NS = TimeUnit.SECONDS.toNanos(3);
 
     final Options options;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -156,10 +153,7 @@ final class Membership {
     private void seekSuccessor(Connection old) {
         while (isToSeek(old)) {
             try {
-                if (old.isOwedAFarewell) {
-                    leaveFor(old, openNext().engine, Options.nanos(options.connectTimeout));
-                    closeJoining();
-                }
+                if (old.isOwedAFarewell) leaveFor(old);
                 tryToRejoin().join();
             } catch (RuntimeException | Error e) {
                 if (!isToSeek(old)) break;
@@ -175,13 +169,7 @@ final class Membership {
     /** T5: a program that connects after the close counts on this, as a successor would. */
     private void seeOff(Connection last) {
         try {
-            if (!last.isOwedAFarewell) return;
-            Connection standIn = openAnother();
-            try {
-                leaveFor(last, standIn.engine, LAST_FAREWELL_NS);
-            } finally {
-                standIn.close();
-            }
+            if (last.isOwedAFarewell) leaveFor(last);
         } catch (RuntimeException | Error e) {
             LOG.warn("program {} could not leave, so its writes may take effect until it expires", current.id, e);
         } finally {
@@ -202,23 +190,17 @@ final class Membership {
 
     private synchronized Connection openNext() {
         if (!isSeeking) throw CallFuture.exception(Engine.STOPPED);
-        joining = openAnother();
+        joining = Connection.open(toRejoin(), Link.Role.PROGRAM);
         return joining;
     }
 
-    private Connection openAnother() {
-        return Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
+    private Options toRejoin() {
+        return options.toRejoin(current.engine().topology());
     }
 
     /** T5: only a program that joins after this is sure not to be overtaken by the old one's last writes. */
-    private void leaveFor(Connection old, Engine standIn, long timeoutNs) {
-        CallFuture<Void> left = new CallFuture<>();
-        standIn.start(() -> standIn.program.leaveFor(old.engine.program, timeoutNs, left), left);
-        try {
-            left.join();
-        } catch (CompletionException e) {
-            if (standIn.whyStopped().kind() != CallFailure.Kind.EXPIRED) throw e;
-        }
+    private void leaveFor(Connection old) {
+        StandIn.leaveFor(old.engine.program, toRejoin());
         old.isOwedAFarewell = false;
     }
 

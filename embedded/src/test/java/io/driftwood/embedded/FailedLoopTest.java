@@ -14,7 +14,6 @@ import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -63,7 +62,6 @@ class FailedLoopTest {
     }
 
     @Test
-    @KnownBug("write-lands-after-failed-loop-and-close")
     void itsProgramHasLeftEvenIfTheShortageOutlastsTheClose(EmbeddedCluster cluster) {
         var isShort = new AtomicBoolean();
         var inherited = new InheritableThreadLocal<Boolean>() {

@@ -141,6 +141,14 @@ final class CallbackQueue {
         takenOverNs = nowNs;
     }
 
+    /** Aside, since what has blocked may be the logger. */
+    void warnOfBlock(Throwable where) {
+        addAside(() -> LOG.warn(
+                "A callback or a listener has held up the client's loop, so another thread goes on with it."
+                        + " Chain slow work to a future with an executor of your own, as thenApplyAsync does",
+                where));
+    }
+
     void addAside(Runnable callback) {
         spareThreads.add(List.of(callback));
     }

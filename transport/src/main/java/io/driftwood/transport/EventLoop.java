@@ -9,6 +9,7 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.VersionRange;
 import io.netty.channel.ChannelFuture;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -32,8 +33,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One thread that drives one {@link Actor}. A turn is the input that is ready, the tasks from other threads and the
@@ -44,7 +43,6 @@ import org.slf4j.LoggerFactory;
  * #stopped} and {@link #close}.
  */
 public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final int MAX_TASKS_A_TURN = 4096;
     /** Linux ends a sleep about this late. */
     private static final long TIMER_SLACK_NS = 50_000;
@@ -90,18 +88,19 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private volatile boolean woken;
     private volatile boolean closing;
 
-    private EventLoop(String name, Hello hello, Credentials credentials, MemoryBudget memory) {
-        thread = new LoopThread(() -> run(this::begin), name);
+    private EventLoop(@Nullable String name, Hello hello, Credentials credentials, MemoryBudget memory) {
+        thread = name == null ? Thread.currentThread() : new LoopThread(() -> run(this::begin), name);
         io = new MovableIoLoop(SocketKind.ioHandler(), () -> thread, () -> woken);
-        callbackQueue = hello.role() == Link.Role.NODE ? null : new CallbackQueue(name, new Replacement());
+        callbackQueue =
+                hello.role() == Link.Role.NODE || name == null ? null : new CallbackQueue(name, new Replacement());
         context = new SocketContext(callbacks, hello, credentials, memory);
         sockets = new Sockets(context, io);
     }
 
-    /** The loop of a program or an operator, which only dials. */
-    public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
+    /** The loop of a program or an operator, which only dials. With no name it has no thread, and is for {@link #runHere}. */
+    public static EventLoop forClient(@Nullable String threadName, Link.Role role, Credentials credentials) {
         credentials.reload();
-        LastSteps.reserve();
+        if (threadName != null) LastSteps.reserve();
         return NettyTraces.without(
                 () -> new EventLoop(threadName, new Hello(role, "", "", 0), credentials, new MemoryBudget()));
     }
@@ -221,6 +220,22 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             started.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /**
+     * In place of {@link #start}, for a process that may be unable to start a thread: takes the turns on this one, until it is closed.
+     * The actor must run none of the application's code, since nothing watches it.
+     */
+    public void runHere(Supplier<? extends Actor> actorFactory) {
+        context.handshakes = ImmediateExecutor.INSTANCE;
+        try {
+            actor = actorFactory.get();
+            while (!closing && failure == null) takeInput(endTurn());
+            if (failure != null) throw new CompletionException(failure);
+        } finally {
+            shutDown();
+            stopped.complete(null);
         }
     }
 
@@ -518,26 +533,14 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         }
 
         @Override
-        public void replaceThread() {
-            try {
-                new LoopThread(this::takeOver, thread.getName()).start();
-            } catch (OutOfMemoryError noThread) {
-                LOG.error("a callback holds up the client's loop, and no thread can be started to go on with it");
-            }
-        }
-
-        private void takeOver() {
+        public void takeOver() {
             CallbackQueue queue = Objects.requireNonNull(callbackQueue);
             Thread blocked = thread;
             // Before, since once the loop is ours, the callback may get what it waits for.
             Throwable where = new Throwable("this is where " + blocked.getName() + " was");
             where.setStackTrace(blocked.getStackTrace());
             Runnable goOn = () -> {
-                // Aside, since what has blocked may be the logger.
-                queue.addAside(() -> LOG.warn(
-                        "A callback or a listener has held up the client's loop, so another thread goes on with it."
-                                + " Chain slow work to a future with an executor of your own, as thenApplyAsync does",
-                        where));
+                queue.warnOfBlock(where);
                 // Or one blocked callback after another would keep the turn from ending, and the lease from being
                 // renewed.
                 if (failure == null && !closing) endTurn();

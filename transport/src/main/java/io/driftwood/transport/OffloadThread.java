@@ -3,6 +3,7 @@ package io.driftwood.transport;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the work that a loop offloads, in order. Not an executor: those share a lock with their thread, so the loop would wait
@@ -10,17 +11,16 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class OffloadThread {
     private final Queue<Runnable> work = new ConcurrentLinkedQueue<>();
-    private final Thread thread = new Thread(this::run, "driftwood-aside");
-    private boolean started;
+    private @Nullable Thread thread;
     private volatile boolean closed;
 
     /** On the loop. The thread starts when it is first needed. */
     void submit(Runnable task) {
         work.add(task);
-        if (!started) {
+        if (thread == null) {
+            thread = new Thread(this::run, "driftwood-aside");
             thread.setDaemon(true);
             thread.start();
-            started = true;
         }
         LockSupport.unpark(thread);
     }

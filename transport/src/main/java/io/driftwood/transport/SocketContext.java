@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,8 @@ final class SocketContext {
                     }
                 }
             };
+
+    Executor handshakes = helpers;
 
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();

@@ -105,7 +105,7 @@ final class Sockets {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (tls != null) {
-            Supplier<SslHandler> handler = () -> new TlsHandler(tls, context.allocator, context.helpers);
+            Supplier<SslHandler> handler = () -> new TlsHandler(tls, context.allocator, context.handshakes);
             channel.pipeline().addLast(dialer == null ? new TlsDetector(handler) : handler.get());
         }
         channel.pipeline().addLast(connection);

@@ -2,6 +2,8 @@ package io.driftwood.transport;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Notices when callbacks hold up a client's loop (step 3 of {@link CallbackQueue}).
@@ -12,6 +14,7 @@ import java.util.function.LongSupplier;
  * most of the loop's time.
  */
 final class Watchdog {
+    private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final long LOOK_EVERY_NS = 25_000_000;
     private static final int MAX_STRIKES = 16;
     private static final int STRIKES_FOR_WAITING = 4;
@@ -29,8 +32,8 @@ final class Watchdog {
     interface Watched {
         Thread thread();
 
-        /** Starts a thread that is to take the loop over. */
-        void replaceThread();
+        /** On a new thread. */
+        void takeOver();
     }
 
     /** @param running gives the number of the callback that the loop is in */
@@ -73,7 +76,15 @@ final class Watchdog {
             }
             if (strikes < MAX_STRIKES) continue;
             strikes = 0;
-            loop.replaceThread();
+            replaceThread();
+        }
+    }
+
+    private void replaceThread() {
+        try {
+            new LoopThread(loop::takeOver, loop.thread().getName()).start();
+        } catch (OutOfMemoryError noThread) {
+            LOG.error("a callback holds up the client's loop, and no thread can be started to go on with it");
         }
     }
 

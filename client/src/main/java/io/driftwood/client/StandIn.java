@@ -1,0 +1,37 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.ProgramProtocol;
+import io.driftwood.platform.Link;
+import io.driftwood.transport.EventLoop;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Says the farewell of a program whose loop has failed (T5). The shortage that it failed of may last. So this runs on that loop's own last
+ * thread, and with the buffers that it has given back to that thread's pool.
+ */
+final class StandIn {
+    /** As long as any close tries to leave. */
+    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private StandIn() {}
+
+    /** Returns once the directory has agreed, and otherwise throws. */
+    static void leaveFor(ProgramProtocol dead, Options options) {
+        EventLoop loop = EventLoop.forClient(null, Link.Role.PROGRAM, options.credentials);
+        if (options.addresses != null) loop.rememberIn(options.addresses);
+        CallFuture<Void> left = new CallFuture<>();
+        left.whenDone((none, failure) -> loop.close());
+        loop.runHere(() -> {
+            Engine engine = new Engine(options, loop, loop, loop::wake, loop);
+            loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
+            engine.start(() -> engine.program.leaveFor(dead, TIMEOUT_NS, left), left);
+            return engine;
+        });
+        try {
+            left.join();
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof ExpiredException)) throw e;
+        }
+    }
+}
