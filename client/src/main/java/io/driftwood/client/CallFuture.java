@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,18 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
 
     private @Nullable T value;
     private @Nullable DriftwoodException failure;
+    private OpenCalls.@Nullable Room room;
+
+    /** Before the call starts. False if its request does not fit. */
+    final boolean takeRoom(Engine engine, long requestBytes, LongSupplier way) {
+        if (!OpenCalls.counts(requestBytes)) return true;
+        room = engine.openCalls.makeRoom(requestBytes, way.getAsLong());
+        return room != null;
+    }
+
+    final void giveBackRoom() {
+        if (room != null) room.giveBack();
+    }
 
     /** False if the caller had given up. It may yet do so, by a cancel that comes before the future has completed. */
     @Override
@@ -36,6 +49,7 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
 
     @Override
     public void failed(CallFailure failure) {
+        giveBackRoom();
         if (!hasGivenUp()) fail(exception(failure));
     }
 

@@ -164,7 +164,7 @@ class ClientCall extends Request implements Runnable {
         promise = outcome;
         if (!isDueFixed) dueNs = owner.engine.deadline(timeoutNs);
         ops.trim();
-        if (!owner.engine.openCalls.makeRoomFor(ops.length(), outcome)) outcome.failed(OpenCalls.FULL);
+        if (!outcome.takeRoom(owner.engine, ops.length(), this::way)) outcome.failed(OpenCalls.FULL);
         else owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
         return outcome;
     }
@@ -181,6 +181,7 @@ class ClientCall extends Request implements Runnable {
 
     @Override
     protected void onReply(Reader in) {
+        if (promise != null) promise.giveBackRoom();
         if (under != null && writes()) {
             under.mayHaveWritten = true;
             if (handles == null) handles = under.handles;

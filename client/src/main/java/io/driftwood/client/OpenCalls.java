@@ -1,9 +1,11 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that have no outcome yet. A loop that throws may have had one in its hands, and in none of its tables. */
 final class OpenCalls {
@@ -14,17 +16,49 @@ final class OpenCalls {
 
     private final Set<CallFuture<?>> open = ConcurrentHashMap.newKeySet();
 
-    private final AtomicLong bytes = new AtomicLong();
+    private final Map<Long, Long> bytesByWay = new HashMap<>();
+    private long bytes;
+
     /** It is set before any caller has the loop. */
     long maxBytes = Long.MAX_VALUE;
 
-    /** Counts a request until its call ends, wherever it waits: for the loop, a channel or a shard. False if it does not fit. */
-    boolean makeRoomFor(long requestBytes, CallFuture<?> call) {
-        if (requestBytes < MIN_COUNTED_BYTES) return true;
-        if (bytes.get() > maxBytes) return false;
-        bytes.addAndGet(requestBytes);
-        call.whenDone((value, failure) -> bytes.addAndGet(-requestBytes));
-        return true;
+    /** What one request takes, until it has ended. Its caller may give up long before that. */
+    final class Room {
+        private final long way;
+        private long size;
+
+        private Room(long way, long size) {
+            this.way = way;
+            this.size = size;
+        }
+
+        void giveBack() {
+            synchronized (OpenCalls.this) {
+                count(way, -size);
+                size = 0;
+            }
+        }
+    }
+
+    static boolean counts(long requestBytes) {
+        return requestBytes >= MIN_COUNTED_BYTES;
+    }
+
+    /**
+     * Counts a request, wherever it waits: for the loop, a channel or a shard. Null if it does not fit. Past the limit there is an eighth more, for the
+     * ways that hold less than is left of that. So a shard that is away, or a full channel, leaves room for the others.
+     *
+     * @param way is equal for requests that would wait for the same shards and channels
+     */
+    synchronized @Nullable Room makeRoom(long requestBytes, long way) {
+        if (bytes > maxBytes && bytesByWay.getOrDefault(way, 0L) > maxBytes + maxBytes / 8 - bytes) return null;
+        count(way, requestBytes);
+        return new Room(way, requestBytes);
+    }
+
+    private void count(long way, long change) {
+        bytes += change;
+        if (bytesByWay.merge(way, change, Long::sum) == 0) bytesByWay.remove(way);
     }
 
     void add(CallFuture<?> call) {

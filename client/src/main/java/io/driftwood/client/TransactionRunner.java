@@ -329,8 +329,6 @@ final class TransactionRunner<T extends @Nullable Object> {
             private final @Nullable Throwable thrown;
 
             private final @Nullable RootChecks roots;
-            /** Gives back its room before the caller can make another commit. */
-            private final CallFuture<Void> answered = new CallFuture<>();
 
             Commit(ChangeSet changes, @Nullable T result, @Nullable Throwable thrown, @Nullable RootChecks roots) {
                 this.changes = changes;
@@ -343,7 +341,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 wanted = changes;
                 if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
                 if (committing != engine) holder = owner.forCommitOnFirstLoop(tx.borrowed());
-                if (!committing.openCalls.makeRoomFor(changes.writtenBytes(), answered)) failed(OpenCalls.FULL);
+                if (!takeRoom(committing, changes.writtenBytes(), changes::way)) failed(OpenCalls.FULL);
                 else committing.start(CallListener.Kind.COMMIT, this::begin, this);
             }
 
@@ -363,6 +361,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
             @Override
             public boolean done(long @Nullable [] made) {
+                giveBackRoom();
                 long[] ids = Objects.requireNonNull(made);
                 if (holder != owner) owner.copyAll(holder, ids);
                 owner.name(ids);
@@ -377,7 +376,6 @@ final class TransactionRunner<T extends @Nullable Object> {
 
             @Override
             void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
-                answered.complete(null);
                 try {
                     if (roots == null) ended(failure);
                     else confirm(roots, failure, this::ended);

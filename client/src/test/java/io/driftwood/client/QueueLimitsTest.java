@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -56,8 +59,35 @@ class QueueLimitsTest {
         assertTrue(sends.stream().noneMatch(CompletableFuture::isDone));
         Stage.failure(RefusedException.class, async.send(object, new byte[10_000]));
         assertFalse(async.getLong(object, 0).isDone());
-        sends.get(0).cancel(false);
+        Stage.Sent first = stage.take(MessageType.WRITE).get(0);
+        stage.reply(
+                first,
+                first.requests().stream()
+                        .map(send -> Stage.outcome(Outcome.OK, Stage.id(1, 2)))
+                        .toArray(Writer[]::new));
         assertFalse(async.send(object, new byte[10_000]).isDone());
+    }
+
+    @Test
+    void aCallThatIsGivenUpKeepsItsRoomWhileItsRequestWaits() {
+        stage.heap.engine().openCalls.maxBytes = 100_000;
+        for (int i = 0; i < 10; i++) async.send(object, new byte[10_000]).cancel(false);
+        assertTrue(async.send(object, new byte[10_000]).isCompletedExceptionally());
+    }
+
+    @Test
+    void whatWaitsForOneChannelOrShardLeavesRoomForOthers() {
+        stage.heap.engine().openCalls.maxBytes = 100_000;
+        IntFunction<CompletableFuture<?>> createOn =
+                shard -> async.transactOnce(tx -> CompletableFuture.completedFuture(
+                        tx.create(Place.onShard(shard), Draft.of().bytes(new byte[2000]))));
+        for (int i = 0; i < 100; i++) {
+            var unused = createOn.apply(2);
+            unused = async.send(object, new byte[2000]);
+        }
+        assertTrue(createOn.apply(2).isCompletedExceptionally());
+        assertFalse(createOn.apply(3).isDone());
+        assertFalse(async.setBytes(object, 0, new byte[2000]).isDone());
     }
 
     @Test

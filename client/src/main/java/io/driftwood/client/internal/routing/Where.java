@@ -1,5 +1,7 @@
 package io.driftwood.client.internal.routing;
 
+import io.driftwood.client.internal.common.RefFilter;
+import io.driftwood.wire.Refs;
 import java.util.stream.IntStream;
 
 /**
@@ -31,5 +33,15 @@ public record Where(Kind kind, long value) {
 
     public static Where shard(int shard) {
         return shard >= 0 && shard < SHARDS.length ? SHARDS[shard] : new Where(Kind.SHARD, shard);
+    }
+
+    /** A neighbour's home shard stands for the neighbour. */
+    public Where roughly() {
+        return kind == Kind.NEAR || kind == Kind.HOME ? shard(Refs.shard(value)) : this;
+    }
+
+    /** A hash that is the same in every run, and whose sums seldom collide. */
+    public long way() {
+        return RefFilter.mix(31 * value + kind.ordinal());
     }
 }

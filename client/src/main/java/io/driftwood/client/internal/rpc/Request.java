@@ -435,6 +435,13 @@ public abstract class Request {
         return targetAimedAt(location);
     }
 
+    /** A hash of the channel, the shard or the place that it may wait for. */
+    protected final long way() {
+        for (int i = 0; i < count; i++)
+            if (use(i) == Use.TARGET) return sequencer != null ? heldRef(i) : Refs.shard(heldRef(i));
+        return where.roughly().way();
+    }
+
     final boolean canGoAnywhere() {
         for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return false;
         return where.kind() == Where.Kind.ANYWHERE;

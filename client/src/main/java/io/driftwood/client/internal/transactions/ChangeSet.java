@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.transactions;
 
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Refs;
 import java.util.HashSet;
@@ -28,6 +29,18 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         for (int i = 0; i < writes.size(); i++) bytes += writes.get(i).minBytes();
         for (int name = 0; name < created.count(); name++) bytes += created.image(name).length;
         return bytes;
+    }
+
+    /** A hash of the shards, channels and places that its commit may wait for. */
+    public long way() {
+        Set<Where> all = new HashSet<>();
+        for (long object : objects()) all.add(Where.shard(Refs.shard(object)));
+        for (int name = 0; name < created.count(); name++) {
+            Where place = created.place(name);
+            if (place != null) all.add(place.roughly());
+        }
+        return all.stream().mapToLong(Where::way).sum()
+                + LongStream.of(channels()).sum();
     }
 
     /** The objects that it checks or changes. */
