@@ -8,7 +8,7 @@
 
 **Cause.** Since [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md), the commit does not acknowledge such a message. It was released at once, to the front of its queue.
 
-**Fix.** It is set aside until the transaction's deadline, as a plain receive's is, and `taken()` acknowledges it until then. To have the commit acknowledge it again was rejected, since a body that only logs would lose a newer program's messages. Both public constructors are as they were. [Some consumers are still held up](unreadables-hold-up-slow-consumer.md).
+**Fix.** It is set aside until the transaction's deadline, as a plain receive's is, and `taken()` acknowledges it until then. To have the commit acknowledge it again was rejected, since a body that only logs would lose a newer program's messages. Both public constructors are as they were. [Some consumers were still held up](unreadables-hold-up-slow-consumer.md).
 
 **Tests.** `JobsTest.aBodyThatOnlyCatchesTheExceptionGoesOnAndLeavesTheMessage` and `itsCallerMayStillTakeTheMessage`. They replace one which asserted that the message went back at once.
 

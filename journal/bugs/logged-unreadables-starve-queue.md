@@ -8,7 +8,7 @@
 
 **Cause.** Each [went back to the front](unreadable-message-is-dropped.md) after five seconds, so the consumer never got more than five seconds into the queue.
 
-**Fix.** A plain receive sets a message aside for a minute at its second attempt, and for ten minutes after that. To hold them all for as long as more keep coming was rejected, since a steady trickle would hide them from newer programs for good. [Some consumers are still held up](unreadables-hold-up-slow-consumer.md).
+**Fix.** A plain receive sets a message aside for a minute at its second attempt, and for ten minutes after that. To hold them all for as long as more keep coming was rejected, since a steady trickle would hide them from newer programs for good. [Some consumers were still held up](unreadables-hold-up-slow-consumer.md).
 
 **Tests.** `UnseenMessagesTest.oneThatHasComeBackIsSetAsideForLonger`.
 

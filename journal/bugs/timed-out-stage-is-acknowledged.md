@@ -8,7 +8,7 @@
 
 **Cause.** The fix for [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) took it that every stage has run once the receive has completed. One that waits for an executor or another future has not.
 
-**Fix.** A stage that is ended from outside undoes the chaining, whenever that happens, so the body fails unless it joins the receive. The exception is a stage that follows one which has ended with no value, as `thenAccept` does, since the message went no further. It is not enough that the first stage has run, which may only have unwrapped the message. [Stages of other futures](foreign-stage-is-acknowledged.md) are still missed.
+**Fix.** A stage that is ended from outside undoes the chaining, whenever that happens, so the body fails unless it joins the receive. The exception is a stage that follows one which has ended with no value, as `thenAccept` does, since the message went no further. It is not enough that the first stage has run, which may only have unwrapped the message. [Stages of other futures](foreign-stage-is-acknowledged.md) were still missed.
 
 **Tests.** `UnseenMessagesTest.norOneWhoseStageTimedOutWhileItWaitedForItsExecutor`, and the two after it.
 

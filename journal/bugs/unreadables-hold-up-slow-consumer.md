@@ -1,15 +1,15 @@
-# unreadables-hold-up-slow-consumer: unreadable messages that nobody takes can keep a consumer from the rest
+# unreadables-hold-up-slow-consumer: unreadable messages that nobody took kept a consumer from the rest
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** reading the code, while fixing two bugs of the same kind.
 
-**How it showed.** A worker that catches `UnreadableMessageException` without calling `taken()`, and runs less often than its deadline, gets the same message each time. So does one with more such messages than it gets through in a deadline. For `scope.receive` the time is ten minutes. They also count against the 16,384 messages that a program may lease on a shard.
+**How it showed.** A worker that caught `UnreadableMessageException` without calling `taken()`, and ran less often than its deadline, got the same message each time. So did one with more such messages than it got through in a deadline.
 
-**Cause.** A message is set aside only by staying leased, and goes back to the front when that ends. The last release dropped it instead.
+**Cause.** A message was set aside only by staying leased, and went back to the front when that ended. The last release dropped it instead.
 
-**Fix.** None yet. [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) and [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) cover the usual cases. A transaction's lease cannot be extended. A full fix needs a lease that begins after a given message.
+**Fix.** It now goes to the back, by the new request `REQUEUE`. It had lost its place in the order already, since later messages pass it while it is set aside. To have the client remember such messages and lease past them was rejected: that costs a round trip for each in every receive, and does nothing for a worker that is a new process each time.
 
-**Tests.** `JobsTest.aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo` is expected to fail.
+**Test.** `JobsTest.aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo`, and `LeasesTest.aRequeuedMessageGoesToTheBackFromWhereverItWas`.
 
-**Cost.** None.
+**Cost.** A new kind of request in protocol 10. Until an upgrade is finished, or if the program is killed, the message still goes to the front. A newer program may get such messages after ones that were sent later. They take up the channel's capacity while they wait.

@@ -63,7 +63,7 @@ final class Receipt implements HeldMessages.Recipient {
     @Nullable
     Supplier<Message> keepFor(long asideNs, HandleOwner heir) {
         HandleOwner aside = HandleOwner.scoped(engine);
-        engine.post(() -> engine.program.heldMessages().pass(leased, aside.rootSet, this));
+        engine.post(() -> engine.program.heldMessages().setAside(leased, aside.rootSet, this));
         // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
         if (scope.isClosed()) giveBackUnlessTaken(aside);
         else engine.afterUnrefused(asideNs).whenDone((none, stopped) -> giveBackUnlessTaken(aside));

@@ -225,4 +225,15 @@ class UnseenMessagesTest extends ChannelCase {
                 receive -> composed(receive.thenApply(Optional::isPresent)).thenApply(List::of));
         expect("ACKNOWLEDGE 2");
     }
+
+    @Test
+    void anUnreadableOneIsReleasedIfItsShardCannotRequeueItYet() {
+        stage.protocol = 10;
+        stage.openShards(4);
+        assertFalse(rejectIn(scope).mayHaveTakenEffect());
+        stage.pass(5000);
+        byte[] why = new Writer().string("unknown code").toArray();
+        stage.reply(expect("REQUEUE"), new Writer().code(Outcome.BAD_ARGUMENT).bytes(why));
+        expect("RELEASE 2");
+    }
 }

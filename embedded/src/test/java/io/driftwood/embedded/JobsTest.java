@@ -21,7 +21,6 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +135,6 @@ class JobsTest {
     }
 
     @Test
-    @KnownBug("unreadables-hold-up-slow-consumer")
     void aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo() throws Exception {
         scope.send(payments, new Paid(7));
         sendPayments(1);

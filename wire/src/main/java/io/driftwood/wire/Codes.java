@@ -31,7 +31,11 @@ public final class Codes<E extends Enum<E> & Coded> {
     /** @param code from 0 to 255 */
     public E get(int code) {
         E constant = byCode[code];
-        if (constant == null) throw new MalformedException("unknown code " + code + " for " + name);
+        if (constant == null) throw unknown(code);
         return constant;
+    }
+
+    MalformedException unknown(int code) {
+        return new MalformedException("unknown code " + code + " for " + name);
     }
 }

@@ -169,6 +169,7 @@ final class HostileProgram implements Actor {
             case NOTE_RECALLS -> "n1r";
             case END_RECALL -> "sn";
             case BEHIND -> "nh";
+            case REQUEUE -> "rri";
         };
     }
 

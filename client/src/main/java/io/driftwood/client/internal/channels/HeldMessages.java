@@ -14,6 +14,7 @@ import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RequestKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class HeldMessages {
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
+    private final IntSupplier protocol;
     private final LongConsumer onUnseen;
     private final Runnable onSettled;
 
@@ -72,6 +75,8 @@ public final class HeldMessages {
         /** Whether no caller will have had it, if it goes back. */
         boolean isUnseen;
 
+        boolean isSetAside;
+
         Kept(HeldMessage message, RootSet owner, Recipient recipient) {
             this.recipient = recipient;
             this.message = message;
@@ -81,10 +86,16 @@ public final class HeldMessages {
     }
 
     HeldMessages(
-            ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots, LongConsumer onUnseen, Runnable onSettled) {
+            ProgramLoop loop,
+            Dispatcher dispatcher,
+            ProgramRoots roots,
+            IntSupplier protocol,
+            LongConsumer onUnseen,
+            Runnable onSettled) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.roots = roots;
+        this.protocol = protocol;
         this.onUnseen = onUnseen;
         this.onSettled = onSettled;
     }
@@ -97,8 +108,11 @@ public final class HeldMessages {
         own(lease);
     }
 
-    /** A lease that a caller has been told of is to last as long as another root set, which holds what its message points to. */
-    public void pass(HeldMessage message, RootSet heir, Recipient recipient) {
+    /**
+     * The lease of a message that a caller could not read is to last as long as another root set, which holds what it points to. If it
+     * then went to the front, a slow consumer would never get any other.
+     */
+    public void setAside(HeldMessage message, RootSet heir, Recipient recipient) {
         Kept lease = kept.get(message.acknowledgement());
         if (lease == null) return;
         roots.holdEdges(heir, message.image(), 0);
@@ -106,6 +120,7 @@ public final class HeldMessages {
         lease.owner = heir;
         lease.recipient = recipient;
         lease.isUnseen = false;
+        lease.isSetAside = true;
         own(lease);
     }
 
@@ -125,6 +140,8 @@ public final class HeldMessages {
         if (lease.commits > 0) return;
         if (lease.recipient.endAndTellIfReceived(LET_GO)) owe(new Acknowledgement(message.acknowledgement()));
         else if (lease.isUnseen) giveBack(message);
+        else if (lease.isSetAside && RequestKind.REQUEUE.isKnownTo(protocol.getAsInt()))
+            owe(new Requeue(message.acknowledgement()));
         else owe(new Release(message.acknowledgement()));
         forget(lease);
     }
@@ -281,6 +298,27 @@ public final class HeldMessages {
         @Override
         Owed again() {
             return new Acknowledgement(lease);
+        }
+    }
+
+    private final class Requeue extends Owed {
+        Requeue(Access.Acknowledge lease) {
+            super(lease);
+            beginWrite().code(RequestKind.REQUEUE);
+            ref(lease.object(), Use.TARGET);
+            ops.i64(lease.cell()).i32(lease.attempt());
+        }
+
+        @Override
+        Owed again() {
+            return new Requeue(lease);
+        }
+
+        /** U3: the map can tell of a switch before the shard's log has it. */
+        @Override
+        protected void onFailure(CallFailure failure) {
+            if (failure.kind() != CallFailure.Kind.REFUSED) owe(new Release(lease));
+            super.onFailure(failure);
         }
     }
 
