@@ -31,9 +31,9 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     private OpenCalls.@Nullable Room room;
 
     /** Before the call starts. False if its request does not fit. */
-    final boolean takeRoom(Engine engine, long requestBytes, LongSupplier way) {
+    final boolean takeRoom(OpenCalls all, long requestBytes, LongSupplier way) {
         if (!OpenCalls.counts(requestBytes)) return true;
-        room = engine.openCalls.makeRoom(requestBytes, way.getAsLong());
+        room = all.makeRoom(requestBytes, way.getAsLong());
         return room != null;
     }
 
