@@ -42,7 +42,7 @@ public final class DriftwoodAutoConfiguration {
         };
     }
 
-    private static void refuseOtherClusters(ConfigurableListableBeanFactory beans) {
+    static void refuseOtherClusters(ConfigurableListableBeanFactory beans) {
         for (Class<?> type : List.of(Options.class, Driftwood.class)) {
             for (String name : beans.getBeanNamesForType(type, true, false)) {
                 if (!isOurs(beans, name))

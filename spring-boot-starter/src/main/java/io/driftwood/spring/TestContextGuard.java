@@ -1,0 +1,27 @@
+package io.driftwood.spring;
+
+import java.util.List;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.test.context.ContextConfigurationAttributes;
+import org.springframework.test.context.ContextCustomizer;
+import org.springframework.test.context.ContextCustomizerFactory;
+import org.springframework.test.context.MergedContextConfiguration;
+
+/** Keeps a test from the real cluster even if it loads no auto-configuration, as a slice does not. Only Spring's test framework loads it. */
+final class TestContextGuard implements ContextCustomizerFactory {
+    @Override
+    public ContextCustomizer createContextCustomizer(Class<?> test, List<ContextConfigurationAttributes> attributes) {
+        return new RefuseOtherClusters();
+    }
+
+    /** All are equal, so that tests still share their contexts. */
+    private record RefuseOtherClusters() implements ContextCustomizer {
+        @Override
+        public void customizeContext(ConfigurableApplicationContext context, MergedContextConfiguration merged) {
+            context.addBeanFactoryPostProcessor(beans -> {
+                if (OnEmbeddedCluster.isAskedFor(context.getEnvironment()))
+                    DriftwoodAutoConfiguration.refuseOtherClusters(beans);
+            });
+        }
+    }
+}
