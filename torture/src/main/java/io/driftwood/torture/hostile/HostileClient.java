@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -24,11 +25,13 @@ import java.util.function.IntFunction;
 public final class HostileClient {
     private static final int ATTACK_S = 12;
     private static final int OK = 0;
+    private static final int CONFLICT = 6;
+    private static final int BAD_ARGUMENT = 9;
     private static final int STRANGERS = 4_500;
     private static final int GREEDY_STRANGERS = 1_350;
     private static final int FRAMES_UNANSWERED = 64;
     private static final byte TLS_HANDSHAKE = 0x16;
-    private static final int FRAME_TYPES = 48;
+    private static final int FRAME_TYPES = 96;
 
     /** Nodes limit how many may be in their handshakes, and the point is to get past that. */
     private static final int GREETINGS_AT_ONCE = 16;
@@ -73,19 +76,16 @@ public final class HostileClient {
         return blows + " blows, " + tally;
     }
 
-    /** Honest programs may take the foretold slot first, so it tries many times. */
     public void poison() {
         swarm(1, () -> {
             RawProgram program = join();
             RawConnection leader = greet(victim);
             for (int tries = 0; tries < 30; tries++) {
-                program.write(leader, shard, RawRequests.reserve());
-                ByteBuffer reply = RawProgram.awaitReply(leader);
+                program.write(leader, shard, RawRequests.allocateSmall());
+                ByteBuffer reply = awaitReply(program, leader, true);
                 if (reply.get() != OK) continue;
-                long latest = reply.getLong(reply.position() + Integer.BYTES + Long.BYTES * (RawRequests.BLANKS - 1));
-                program.write(leader, shard, RawRequests.poison(latest));
-                blows.incrementAndGet();
-                countOutcome(leader);
+                program.write(leader, shard, RawRequests.poison(reply.getLong(reply.position() + Integer.BYTES)));
+                if (awaitReply(program, leader, true).get() == CONFLICT) blows.incrementAndGet();
             }
         });
     }
@@ -93,13 +93,13 @@ public final class HostileClient {
     /** Each reply must be kept until its program says that it has it, which these never do. */
     public void malformedRequests() {
         byte[] requests = RawRequests.malformed();
-        swarm(100, () -> writeAndNeverResolve(requests));
+        swarm(100, () -> writeAndNeverResolve(requests, false));
     }
 
     /** Hundreds of programs, each with one write of {@code bytes} in flight. */
     public void largeWrites(long object, int bytes) {
         byte[] requests = RawRequests.setBytes(object, bytes);
-        swarm(600, () -> writeAndNeverResolve(requests));
+        swarm(600, () -> writeAndNeverResolve(requests, true));
     }
 
     /**
@@ -116,7 +116,7 @@ public final class HostileClient {
                 leader = greet(victim);
                 for (int i = 0; i < 3; i++) {
                     program.write(leader, shard, RawRequests.addAndRead(object));
-                    if (countOutcome(leader) == OK) blows.incrementAndGet();
+                    if (awaitReply(program, leader, true).get() == OK) blows.incrementAndGet();
                 }
             } finally {
                 hoarders.release();
@@ -128,7 +128,7 @@ public final class HostileClient {
     }
 
     /** The flood may unseat the leader. It then goes on at the next member, as a real client would. */
-    private void writeAndNeverResolve(byte[] requests) throws IOException {
+    private void writeAndNeverResolve(byte[] requests, boolean areWellFormed) throws IOException {
         RawProgram program = join();
         boolean unanswered = false;
         for (int turn = 0; dialer.isOpen(); turn++) {
@@ -139,7 +139,7 @@ public final class HostileClient {
                     unanswered = true;
                     if (again) program.writeAgain(leader, shard, requests);
                     else program.write(leader, shard, requests);
-                    countOutcome(leader);
+                    awaitReply(program, leader, areWellFormed);
                     unanswered = false;
                     blows.incrementAndGet();
                 }
@@ -182,7 +182,7 @@ public final class HostileClient {
     /** Each program sends all the frames that it may have unanswered, at once. */
     public void costlyWrites() {
         byte[] requests = CostlyRequests.lastName();
-        swarm(150, () -> burst(_ -> requests));
+        swarm(150, () -> burst(_ -> requests, false));
     }
 
     public void collidingClaims() {
@@ -191,10 +191,11 @@ public final class HostileClient {
         swarm(
                 16,
                 () -> burst(
-                        sent -> sent == 0 ? CostlyRequests.collidingClaim(batches.getAndIncrement()) : withdrawals));
+                        sent -> sent == 0 ? CostlyRequests.collidingClaim(batches.getAndIncrement()) : withdrawals,
+                        true));
     }
 
-    private void burst(IntFunction<byte[]> requests) throws IOException {
+    private void burst(IntFunction<byte[]> requests, boolean areWellFormed) throws IOException {
         RawProgram program = join();
         RawConnection leader = greet(victim);
         awaitOthers();
@@ -202,7 +203,7 @@ public final class HostileClient {
             program.write(leader, shard, requests.apply(sent));
             blows.incrementAndGet();
         }
-        while (dialer.isOpen()) countOutcome(leader);
+        while (dialer.isOpen()) awaitReply(program, leader, areWellFormed);
     }
 
     public void collidingWaits() {
@@ -283,10 +284,14 @@ public final class HostileClient {
         }
     }
 
-    private int countOutcome(RawConnection leader) throws IOException {
-        int outcome = RawProgram.awaitReply(leader).get();
+    /** An attack that the node does not understand tests nothing, so that is a failure. */
+    private ByteBuffer awaitReply(RawProgram program, RawConnection leader, boolean isWellFormed) throws IOException {
+        ByteBuffer reply = program.awaitReply(leader);
+        int outcome = reply.get(reply.position());
+        if (isWellFormed && outcome == BAD_ARGUMENT)
+            throw new IllegalStateException("a request was not understood: " + StandardCharsets.UTF_8.decode(reply));
         tally.merge("outcome " + outcome, 1, Integer::sum);
-        return outcome;
+        return reply;
     }
 
     /** If the first began at once, they would slow the others' joining, and few would ever strike together. */

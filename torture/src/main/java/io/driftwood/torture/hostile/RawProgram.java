@@ -15,7 +15,7 @@ final class RawProgram {
     private static final int EXPIRED = 4;
     private static final int JOINED = 14;
     private static final int JOIN_REFUSED = 32;
-    private static final int REPLY_HEADER_BYTES = 41;
+    private static final int REPLY_HEADER_BYTES = 49;
 
     /** Longer than an attack and the checks that follow it. */
     private static final long LEASE_MS = 30_000;
@@ -36,6 +36,7 @@ final class RawProgram {
         coordinator.send(
                 new RawBytes().u8(JOIN).u16(0).i64(nonce).string("hostile").i64(LEASE_MS));
         ByteBuffer joined = await(coordinator, JOINED);
+        if (joined.getLong() != nonce) throw new IllegalStateException("the answer to a JOIN was misread");
         return new RawProgram(joined.getInt(), joined.getLong());
     }
 
@@ -59,17 +60,20 @@ final class RawProgram {
     }
 
     /** From the outcome of its first request. */
-    static ByteBuffer awaitReply(RawConnection leader) throws IOException {
-        return await(leader, REPLY);
+    ByteBuffer awaitReply(RawConnection leader) throws IOException {
+        ByteBuffer reply = await(leader, REPLY);
+        long answered = reply.getLong();
+        if (answered < 1 || answered > number) throw new IllegalStateException("a reply was misread");
+        return reply;
     }
 
-    /** What follows the frame's type, its group, and the number or nonce that it answers. */
+    /** What follows the frame's type, its group, and a reply's header. */
     private static ByteBuffer await(RawConnection connection, int wanted) throws IOException {
         while (true) {
             ByteBuffer frame = connection.receive();
             int type = frame.get();
             if (type == wanted)
-                return frame.position(Byte.BYTES + Short.BYTES + (type == REPLY ? REPLY_HEADER_BYTES : 0) + Long.BYTES);
+                return frame.position(Byte.BYTES + Short.BYTES + (type == REPLY ? REPLY_HEADER_BYTES : 0));
             if (type == REDIRECT || type == EXPIRED || type == JOIN_REFUSED) throw new IOException("turned away");
         }
     }

@@ -7,40 +7,27 @@ final class RawRequests {
     private static final int READ = 0;
     private static final int EXPECT_LONG = 8;
     private static final int ALLOCATE = 11;
-    private static final int RESERVE = 12;
-    private static final int FILL = 13;
+    private static final int GROW = 14;
     private static final int SET_LONG = 16;
     private static final int SET_BYTES = 17;
     private static final int ADD = 24;
-    private static final int OPS = 40;
+    private static final int OPS = 96;
 
     private static final int MAX_REQUESTS = 16_384;
-    static final int BLANKS = 4_096;
     private static final int POISON_LONGS = 20_000;
-    private static final long NEXT_SLOT = 1L << 24;
-    private static final long SECOND_NAME = (16_383L << 50) + NEXT_SLOT;
 
     private RawRequests() {}
 
-    /** Uses up the free slots, so that the next references can be foretold. */
-    static byte[] reserve() {
-        return one(new RawBytes().u8(RESERVE).u16(BLANKS));
+    static byte[] allocateSmall() {
+        return one(new RawBytes().u8(ALLOCATE).i64(header(0, 1)).i64(0));
     }
 
-    /**
-     * Names an object, fills it by its real reference, sets its fields, allocates it again as a small one, and fails. A
-     * rollback that trusted its log would write the old fields far outside the small object.
-     *
-     * @param latest the reference that the shard gave out last
-     */
-    static byte[] poison(long latest) {
-        long target = latest + 2 * NEXT_SLOT;
-        RawBytes request = new RawBytes().u8(ALLOCATE).i64(header(1, 0)).i64(SECOND_NAME);
-        request.u8(FILL).i64(target).i64(header(0, POISON_LONGS));
-        for (int i = 0; i < POISON_LONGS; i++) request.i64(0x4141414141414141L);
+    /** Grows a small object, sets its fields, and fails. A careless rollback would write the old fields far outside the small object. */
+    static byte[] poison(long target) {
+        RawBytes request =
+                new RawBytes().u8(GROW).i64(target).i32(0).i32(POISON_LONGS).i32(0);
         for (int i = 0; i < POISON_LONGS; i++)
-            request.u8(SET_LONG).i64(target).i32(i).i64(0);
-        request.u8(ALLOCATE).i64(header(0, 0));
+            request.u8(SET_LONG).i64(target).i32(i).i64(0x4141414141414141L);
         return one(request.u8(EXPECT_LONG).i64(target).i32(0).i64(1));
     }
 
