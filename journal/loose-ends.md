@@ -59,7 +59,8 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## The last check's seeds
 
 [Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and two more in the next thousand. An independent check traced all nine, and none is a wrong answer.
-7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven are faults of the simulator's own checks, which are not mended yet.
+7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven were faults of the simulator's own checks. Their schedules have since changed, so the mended checks were not seen to pass on them.
+The search for an order now begins again with other preferences when it is stuck, and says so if it gives up. The collector's due rests are excused outside an outage too. The scrubber is given two passes over its disk, and the last audit 35 s.
 
 **`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. The test was probably at fault, and is mended.
 The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.

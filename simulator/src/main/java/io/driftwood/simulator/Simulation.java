@@ -251,11 +251,7 @@ public final class Simulation {
             if (!watch.hasSeenEnough()) reads.follow(workload.programs());
         });
         cluster.onCycle(watch);
-        RestClock rests = new RestClock();
-        await("cycles stop in a clean outage", watch::hasSeenEnough, () -> {
-            rests.look(cluster.cycle());
-            return rests.restedNs();
-        });
+        awaitCycles("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
         heal();
         workload.shardIsAbsent(false);
@@ -300,7 +296,8 @@ public final class Simulation {
         await("a call never ends", watch::isReady);
         injector.beginHalfCut(kind, program);
         cluster.onCycle(watch);
-        await("cycles stop for a program that can't reach " + lost, () -> evictTheDead() && watch.hasSeenEnough());
+        awaitCycles(
+                "cycles stop for a program that can't reach " + lost, () -> evictTheDead() && watch.hasSeenEnough());
         cluster.onCycle(_ -> {});
         heal();
     }
@@ -357,7 +354,7 @@ public final class Simulation {
         cluster.onCycle(full -> {
             if (full) reclamation.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()), openReads());
         });
-        await(
+        awaitCycles(
                 complaint,
                 () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES && reclamation.judge(openReads()));
         return reclamation;
@@ -399,7 +396,7 @@ public final class Simulation {
         await(
                 "garbage stays",
                 () -> evictTheDead() && oracle.garbage(new LongArrayList()).isEmpty());
-        await("a migrant lacks its id", () -> MoveCheck.haveAllTheirIds(shadows));
+        awaitCycles("a migrant lacks its id", () -> MoveCheck.haveAllTheirIds(shadows));
         Set<String> agreed = new HashSet<>();
         await("a member does not catch up", () -> haveAllAgreed(agreed));
     }
@@ -424,6 +421,14 @@ public final class Simulation {
 
     private void await(String complaint, BooleanSupplier goal) {
         await(complaint, goal, () -> 0);
+    }
+
+    private void awaitCycles(String complaint, BooleanSupplier goal) {
+        RestClock rests = new RestClock();
+        await(complaint, goal, () -> {
+            rests.look(cluster.cycle(), cluster.fullCycles());
+            return rests.restedNs();
+        });
     }
 
     /** @param excusedNs is asked at each look how much of the time so far does not count */

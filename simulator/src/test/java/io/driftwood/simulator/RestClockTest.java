@@ -48,4 +48,13 @@ class RestClockTest {
         watch(2, "IDLE", OUTAGE, 4000, 4000);
         assertEquals(0, restedMs());
     }
+
+    @Test
+    void outsideAnOutageOnlyAFullCycleEarnsARest() {
+        clock.look(new CycleStatus(2, "MARK", 0, new int[0], new int[0], OutageBoundary.NONE, 1000), 1);
+        for (long cycle = 2; cycle <= 3; cycle++)
+            for (long ms = 0; ms <= 100; ms += 20)
+                clock.look(new CycleStatus(cycle, "IDLE", ms, new int[0], new int[0], OutageBoundary.NONE, 1000), 2);
+        assertEquals(100, restedMs());
+    }
 }

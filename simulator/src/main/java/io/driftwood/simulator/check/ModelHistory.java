@@ -87,6 +87,7 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         private int settled;
 
         private boolean isUndone;
+        private final BitSet everWritten = new BitSet();
 
         private Call(String who) {
             this.who = who;
@@ -174,6 +175,7 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         Memory after(Memory state) {
             Cells cells = new Cells(state);
             run(cells);
+            everWritten.or(cells.written);
             return new Memory(cells.pages, cells.digest);
         }
 
@@ -191,6 +193,12 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
             Cells other = new Cells(state);
             if (((Call) step).run(other) >= 0) return own.written.intersects(other.read);
             return other.written.intersects(own.read) || other.written.intersects(own.written);
+        }
+
+        @Override
+        boolean mayHaveSpoilt(Step step, Memory state) {
+            Cells other = new Cells(state);
+            return !everWritten.isEmpty() && ((Call) step).run(other) >= 0 && everWritten.intersects(other.read);
         }
 
         @Override

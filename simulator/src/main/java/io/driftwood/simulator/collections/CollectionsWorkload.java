@@ -104,7 +104,7 @@ public final class CollectionsWorkload implements AutoCloseable {
 
     public void checkHistory() {
         if (!books.history.isLinearizable())
-            world.fail("no order explains the calls on collections", books.history.whatIsLeft());
+            world.fail(books.history.verdict("no order explains the calls on collections"), books.history.whatIsLeft());
     }
 
     /** The programs stay, so a handle that a collection has not let go of keeps its garbage. */

@@ -31,6 +31,9 @@ final class Player {
     /** For the turns that may go through many keys, whatever the program's own deadline is. */
     private static final Duration LONG_DEADLINE = Duration.ofSeconds(8);
 
+    /** An audit that runs out of time begins again, so one attempt may as well have most of the simulation's patience. */
+    private static final Duration AUDIT_DEADLINE = Duration.ofSeconds(35);
+
     private static final int THROW_PERCENT = 10;
 
     final SimulatedProgram program;
@@ -124,8 +127,9 @@ final class Player {
         Turn turn = null;
         try {
             Schema types = declare();
-            try (TypedScope scope =
-                    audits || random.chance(40) ? types.in(program.heap().scope(LONG_DEADLINE)) : types.scope()) {
+            try (TypedScope scope = audits || random.chance(40)
+                    ? types.in(program.heap().scope(audits ? AUDIT_DEADLINE : LONG_DEADLINE))
+                    : types.scope()) {
                 turn = new Turn(books, program, types, scope, random, suspects);
                 turn.audits = audits;
                 body.accept(turn);

@@ -245,6 +245,11 @@ public final class SimulatedDisk {
         maxLatencyNs = max;
     }
 
+    /** The longest that it could take to read all that it has, in pieces of that size. */
+    public long readingAllNs(int pieceBytes) {
+        return usedBytes() / pieceBytes * maxLatencyNs;
+    }
+
     public long usedBytes() {
         return files.values().stream().mapToLong(SimulatedFile::size).sum();
     }

@@ -104,7 +104,11 @@ public final class DiskScenes {
                 if (random.chance(50)) machine.disk().rot();
                 else machine.disk().loseAFile();
             }
-            if (!runUntil(world, () -> cluster.isRepaired() && couldRestart(machine, before), PATIENCE_NS))
+            BooleanSupplier isMended = () -> cluster.isRepaired() && couldRestart(machine, before);
+            // A file that the scrubber has just read is found only in its next pass.
+            int pageBytes = cluster.tuning().storage().pageBytes();
+            if (!runUntil(world, isMended, PATIENCE_NS)
+                    && !runUntil(world, isMended, 2 * machine.disk().readingAllNs(pageBytes)))
                 world.fail("damage under a running node is not mended", machine + cluster.describe());
         }
         cluster.machines().forEach(machine -> machine.crash(true));

@@ -339,7 +339,9 @@ final class LedgerWorkload {
     void check() {
         for (Ledger ledger : ledgers) {
             if (!ledger.history.isLinearizable())
-                world.fail("transactions are not strictly serializable", ledger.root + ledger.history.whereItFails());
+                world.fail(
+                        ledger.history.verdict("transactions are not strictly serializable"),
+                        ledger.root + ledger.history.whereItFails());
         }
     }
 

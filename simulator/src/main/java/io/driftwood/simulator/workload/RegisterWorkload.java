@@ -164,7 +164,9 @@ final class RegisterWorkload {
     void check() {
         for (Register register : all) {
             if (!register.history.isLinearizable())
-                world.fail("a register is not linearizable", register.root + register.history.whereItFails());
+                world.fail(
+                        register.history.verdict("a register is not linearizable"),
+                        register.root + register.history.whereItFails());
         }
     }
 }
