@@ -32,7 +32,8 @@ final class ConfigFile {
         this.warnings = warnings;
         String text = TextFiles.read(file);
         // A comment's backslashes are no escapes, and one at its end must not swallow the next line.
-        text = text.replaceAll("(?m)^\\h*(#|;|//).*", "").replaceAll("(?m)(\\h#[^\\\\\\r\\n]*)\\\\.*", "$1");
+        text = text.replaceAll("(?m)^\\h*(#|;|//).*", "")
+                .replaceAll("(?m)((?:\\h(?:#|;|//|!)|[#;]\\h)[^\\\\\\r\\n]*)\\\\.*", "$1");
         // Properties itself would keep only the last line of each name.
         var lines = new Properties() {
             @Override

@@ -26,6 +26,8 @@ record Setting(String name, String literal) {
     /** If the number were taken for a comment, {@code rack #1} and {@code rack #2} would be one label. */
     private static final Pattern NUMBERED_LABEL = Pattern.compile("([^#;]+\\s#\\d+\\w?)(\\s+[#;].*)?");
 
+    private static final Pattern WORD_AFTER_MARK = Pattern.compile("[#;]\\p{L}\\S*(\\s.*)?");
+
     static Setting of(String key, String literal) {
         String name = visible(key).toLowerCase(Locale.ROOT).replace('_', '-');
         return new Setting(name.replaceFirst("^--", ""), literal.strip());
@@ -49,7 +51,7 @@ record Setting(String name, String literal) {
         Matcher numbered = NUMBERED_LABEL.matcher(text);
         String value;
         if (quoted.matches()) value = inside(quoted).strip();
-        else if (name.matches("host|rack|zone") && numbered.matches()) value = unquoted(numbered.group(1));
+        else if (isLabel() && numbered.matches()) value = unquoted(numbered.group(1));
         else
             value = unquoted((name.equals("seeds") ? SEEDS_COMMENT : COMMENT)
                     .matcher(text)
@@ -73,7 +75,20 @@ record Setting(String name, String literal) {
         if (value.matches(
                 "[=:>]\\s.*|=.*|.*\\s=.*|.*=\\s.*|.*\\s(listen|seeds|host|rack|zone|data|memory|cluster|http)=.*"))
             throw new IllegalArgumentException("write one setting on a line, as name = value");
-        return value;
+        return isLabel() ? withoutAttachedComment(value) : value;
+    }
+
+    private boolean isLabel() {
+        return name.matches("host|rack|zone");
+    }
+
+    /** As part of the label, a comment would make one machine look like two. */
+    private static String withoutAttachedComment(String label) {
+        Matcher comment = WORD_AFTER_MARK.matcher(label);
+        if (!comment.find()) return label;
+        if (comment.group(1) == null)
+            throw new IllegalArgumentException("put a space before a comment, or put the label in quotes");
+        return label.substring(0, comment.start());
     }
 
     @Override

@@ -116,6 +116,17 @@ class ConfigFileTest {
     }
 
     @Test
+    void aCommentNeitherJoinsALabelNorSwallowsTheNextLine() throws IOException {
+        for (String lines : List.of(
+                "host = box1;first node",
+                "host = box1#second node",
+                "memory = 256m ; see D:\\ops\\\nhost = box1",
+                "memory = 256m // D:\\ops\\\nhost = box1"))
+            assertEquals("box1", read("host", lines).node().site().host(), lines);
+        refused("in quotes", () -> read("host", "host = box1#first"));
+    }
+
+    @Test
     void aLabelKeepsWhatTellsItFromOthers() throws IOException {
         for (String label : List.of("rack#1", "rack #1", "rack 1", "zone=a", "eu/west;1", "O'Hare 2", "Göteborg"))
             assertEquals(

@@ -161,6 +161,7 @@ final class BackupAttempt {
         ClusterMap latest = ClusterMap.read(answer);
         if (latest.cluster() != map.cluster() || !openShards(latest).equals(openShards(map)))
             throw new BackupException("a shard has opened meanwhile");
+        if (latest.protocol() != map.protocol()) throw new BackupException("an upgrade was finished meanwhile");
     }
 
     private CompletableFuture<?> copy(Part part) {

@@ -17,7 +17,13 @@ import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.storage.Disk;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
+import io.driftwood.wire.Writer;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** A backup is made while every shard has a leader, whatever else is wrong with the disks. */
@@ -55,16 +61,34 @@ class BackupSourcesTest extends ThreeNodeCase implements BackupRun.Destination {
         assertBackedUp();
     }
 
+    @Test
+    void anUpgradeThatIsFinishedBeforeTheCutIsInTheManifest() {
+        var isFirst = new AtomicBoolean(true);
+        Manifest manifest = assertBackedUp(bytes -> {
+            if (!isFirst.getAndSet(false)) return bytes;
+            Reader answer = Reader.of(bytes);
+            Writer earlier = new Writer().string(answer.string());
+            ClusterMap.read(answer).withProtocol(VersionRange.FIRST).write(earlier);
+            return earlier.toArray();
+        });
+        assertEquals(VersionRange.SPOKEN.newest(), manifest.map().protocol());
+    }
+
     private void assertBackedUp() {
+        assertBackedUp(answer -> answer);
+    }
+
+    private Manifest assertBackedUp(UnaryOperator<byte[]> fromCoordinator) {
         SimulatedProcess process = net.addHost("backup", Link.Role.OPERATOR).start(random.split());
         var embedded = Operator.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         BackupRun.Nodes nodes = (address, command, words) -> address == null
-                ? embedded.operator().askAsync(command, words)
+                ? embedded.operator().askAsync(command, words).thenApply(fromCoordinator)
                 : embedded.operator().askNodeAsync(address, command, words);
         Manifest manifest = await(BackupRun.start(process, nodes, this));
         assertEquals(cluster.openShards().length, manifest.shards().size());
         assertEquals(manifest.bytes(), copiedBytes);
+        return manifest;
     }
 
     @Override
