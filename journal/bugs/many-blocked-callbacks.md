@@ -10,8 +10,10 @@
 
 **Fix.** The overflow waits in a queue of the spare threads, and new callbacks run on the loop meanwhile. A thread that takes the loop over first ends the turn. A blocked caller whose own completion is in that queue runs it itself, within half a second. So the lease is safe, a plain blocking call ends by about its deadline, and calls that are answered after the burst are served as usual. In the case that showed the bug, the slowest read still took about 5 s in both runs. That was not traced. It probably waited for credit behind the burst, whose every turn costs a hand-over once the threads are used up.
 
-What is still open: a future, or a blocking call of several steps such as a transaction, that is answered among the blocked callbacks waits in their queue. The client can't tell a completion that leads only to its own code from one that leads to the application's. To remove the limit was rejected, since a burst could then take all the machine's threads. The queue gains a thread every 0.1 s, so callbacks that wait for each other can't stop it for good.
+A blocking call of several steps, such as a transaction, marks each as its own (`BlockingCalls`), and its caller runs those too.
 
-**Tests.** `BlockedLoopTest.moreBlockedCallbacksThanSpareThreadsHoldUpNeitherAPlainCallNorLaterOnes`. `norACallOfSeveralStepsThatIsAnsweredAmongThem` shows what is open.
+What is still open: an asynchronous call that is answered among the blocked callbacks waits in their queue. The client can't tell its callback from one that will block, except by giving it a thread. To remove the limit was rejected, since a burst could then take all the machine's threads. The queue gains a thread every 0.1 s, so callbacks that wait for each other can't stop it for good.
 
-**Cost.** None.
+**Tests.** `BlockedLoopTest.moreBlockedCallbacksThanSpareThreadsHoldUpNeitherAPlainCallNorLaterOnes` and `norACallOfSeveralStepsThatIsAnsweredAmongThem`. `norAFutureThatIsAnsweredAmongThem` shows what is open.
+
+**Cost.** A few uses of a thread-local in each call, which were not measured.

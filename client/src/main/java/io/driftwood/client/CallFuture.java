@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.Obstacle;
+import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.MalformedException;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * must post to the {@link Engine} like any caller.
  */
 class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T>, Runnable {
+    final @Nullable Object blockingCall = BlockingCalls.current();
     private CallFuture<T> waiting = this;
 
     /** A caller's thread settles only a call that the loop never got, or after it has seen that the loop has stopped. */
@@ -84,7 +86,12 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     /** Completes it as it has been settled. It is its own callback, which saves an object for each call. */
     @Override
     public final void run() {
-        deliver(value, failure);
+        Object before = BlockingCalls.workFor(blockingCall);
+        try {
+            deliver(value, failure);
+        } finally {
+            BlockingCalls.workFor(before);
+        }
     }
 
     /** A subclass does here what it would otherwise chain to itself, which takes three more objects. It may be on any thread. */

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.client.internal.threads.DroppedHandles;
 import io.driftwood.client.internal.threads.ListenerQueue;
 import io.driftwood.client.internal.threads.Mailbox;
@@ -62,7 +63,6 @@ final class Engine implements Actor {
 
     private final DroppedHandles droppedHandles = new DroppedHandles();
     private final Consumer<RootSet> release = this::release;
-    private final Consumer<CompletableFuture<?>> lookAfter = this::lookAfter;
     private final ListenerQueue listenerQueue;
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
@@ -320,12 +320,15 @@ final class Engine implements Actor {
     void checkMayBlock() {
         if (isOnAnyLoop())
             throw new IllegalStateException("a blocking call on the client's own loop would never end; use async()");
+        BlockingCalls.begin();
     }
 
     <T> T await(CompletableFuture<T> future) {
+        Object blockingCall = BlockingCalls.started();
         if (block != null && !future.isDone()) block.accept(future);
         // This saves the wrapper that join would throw, and its stack trace.
-        if (waiters.await(future, lookAfter) instanceof DriftwoodException failure) throw failure.inThisThread();
+        if (waiters.await(future, call -> lookAfter(call, blockingCall)) instanceof DriftwoodException failure)
+            throw failure.inThisThread();
         try {
             return future.join();
         } catch (CompletionException e) {
@@ -334,11 +337,17 @@ final class Engine implements Actor {
     }
 
     /** Now and then, on a thread that waits for the call. Its end may be behind blocked callbacks, or have been lost to a full heap. */
-    private void lookAfter(CompletableFuture<?> call) {
-        if (ownLoop != null && call instanceof CallFuture<?> callback) ownLoop.runIfItLacksAThread(callback);
-        Long sinceNs = abortedNs;
-        if (sinceNs != null && loop.nanoTime() - sinceNs > LAST_OUTCOMES_NS)
-            call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
+    void lookAfter(CompletableFuture<?> call, @Nullable Object blockingCall) {
+        if (ownLoop != null)
+            ownLoop.runThoseThatLackAThread(callback -> callback == call
+                    || (blockingCall != null
+                            && callback instanceof CallFuture<?> step
+                            && step.blockingCall == blockingCall));
+        for (Engine each : all.members()) {
+            Long sinceNs = each.abortedNs;
+            if (sinceNs != null && loop.nanoTime() - sinceNs > LAST_OUTCOMES_NS && (stopped || each == this))
+                call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
+        }
     }
 
     private static RuntimeException inThisThread(Exception wrapper) {

@@ -5,6 +5,7 @@ import io.driftwood.client.internal.channels.HeldMessages;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.channels.Receive;
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.client.internal.threads.Waiter;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,8 @@ abstract class ReceiveCall<R> implements Receive {
 
     /** An interrupt cancels the call. If a message has come first, that is returned, and the interrupt is kept for later. */
     static <R> R await(Engine engine, CompletableFuture<R> call) throws InterruptedException {
-        Waiter.awaitAlone(call, () -> call.cancel(false));
+        Object blockingCall = BlockingCalls.started();
+        Waiter.awaitAlone(call, () -> call.cancel(false), awaited -> engine.lookAfter(awaited, blockingCall));
         if (call.isCancelled() && Thread.interrupted()) throw new InterruptedException();
         return engine.await(call);
     }

@@ -6,6 +6,7 @@ import static io.driftwood.client.internal.common.ProgramLoop.MS;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Obstacle;
 import io.driftwood.client.internal.rpc.ShardTerm;
+import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
@@ -84,14 +85,17 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** Every attempt's body runs on the caller's thread. */
     T run(Function<Transaction, T> body) {
         engine.checkMayBlock();
+        Object outer = BlockingCalls.started();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         engine.report(CallListener.Kind.TRANSACTION, ended, leases::idleNs);
+        BlockingCalls.workFor(BlockingCalls.enclosing());
         try {
             return runAttempts(body);
         } catch (RuntimeException | Error thrown) {
             ended.completeExceptionally(thrown);
             throw thrown;
         } finally {
+            BlockingCalls.workFor(outer);
             leases.releaseAll();
             ended.complete(null);
         }

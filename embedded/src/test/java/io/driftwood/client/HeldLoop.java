@@ -50,11 +50,20 @@ public final class HeldLoop {
 
     /** A blocking call that ends in the same turn as so many others before it, each of which has the callback. */
     public static void callBehind(Driftwood heap, int others, Runnable callback, boolean hasASecondStep) {
+        CallFuture<Boolean> own = startBehind(heap, others, callback, heap.engine()::checkMayBlock);
+        heap.engine().await(hasASecondStep ? own.thenQuietly(same -> same) : own);
+    }
+
+    public static CompletableFuture<Boolean> futureBehind(Driftwood heap, int others, Runnable callback) {
+        return startBehind(heap, others, callback, () -> {});
+    }
+
+    private static CallFuture<Boolean> startBehind(Driftwood heap, int others, Runnable callback, Runnable beginOwn) {
         List<CallFuture<Boolean>> calls =
                 Stream.generate(CallFuture<Boolean>::new).limit(others).toList();
         calls.forEach(other -> other.whenDone((_, _) -> callback.run()));
+        beginOwn.run();
         CallFuture<Boolean> own = new CallFuture<>();
-        CompletableFuture<Boolean> awaited = hasASecondStep ? own.thenQuietly(same -> same) : own;
         heap.engine()
                 .start(
                         () -> {
@@ -62,6 +71,11 @@ public final class HeldLoop {
                             own.done(true);
                         },
                         own);
-        heap.engine().await(awaited);
+        return own;
+    }
+
+    /** Waits as a receive does, for an end that has been lost. */
+    public static void receiveInVain(Driftwood heap) throws InterruptedException {
+        ReceiveCall.await(heap.engine(), new CompletableFuture<>());
     }
 }

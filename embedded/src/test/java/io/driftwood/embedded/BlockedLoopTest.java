@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -176,9 +177,14 @@ class BlockedLoopTest {
     }
 
     @Test
-    @KnownBug("many-blocked-callbacks")
     void norACallOfSeveralStepsThatIsAnsweredAmongThem(Driftwood heap) {
         assertTimeoutPreemptively(Duration.ofSeconds(6), () -> HeldLoop.callBehind(heap, 4000, this::block, true));
+    }
+
+    @Test
+    @KnownBug("many-blocked-callbacks")
+    void norAFutureThatIsAnsweredAmongThem(Driftwood heap) {
+        assertDoesNotThrow(() -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));
     }
 
     @Test

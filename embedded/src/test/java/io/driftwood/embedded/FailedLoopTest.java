@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
@@ -14,6 +15,7 @@ import io.driftwood.client.HeldLoop;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -123,5 +125,23 @@ class FailedLoopTest {
             assertTrue(rejoined.await(20, TimeUnit.SECONDS));
             assertEquals(0, shortage.getCount());
         }
+    }
+
+    @Test
+    void aReceiveWhoseEndIsLostFailsWithAnotherLoop(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().loops(2, 2).neverRejoin())) {
+            assertNull(heap.scope().getRoot("none"));
+            HeldLoop.fail(heap, 1);
+            assertThrows(DriftwoodException.class, () -> HeldLoop.receiveInVain(heap));
+        }
+    }
+
+    @Test
+    @KnownBug("transaction-hangs-after-brief-oom")
+    void andWithItsClientIfNoLoopHasFailed(Driftwood heap) {
+        heap.close();
+        assertTimeoutPreemptively(
+                Duration.ofSeconds(4),
+                () -> assertThrows(DriftwoodException.class, () -> HeldLoop.receiveInVain(heap)));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,8 +155,8 @@ final class CallbackQueue {
     }
 
     /** From any thread. */
-    void runIfItLacksAThread(Runnable callback) {
-        if (spareThreads.takeBack(callback)) run(callback);
+    void runThoseThatLackAThread(Predicate<Runnable> own) {
+        spareThreads.runHere(own);
     }
 
     /** A callback that is still running is the application's, and is left to end by itself. */

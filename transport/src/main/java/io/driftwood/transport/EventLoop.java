@@ -30,6 +30,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -194,9 +195,9 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
-    /** From any thread, which is waiting for the callback: runs it here, if it is waiting for a spare thread. */
-    public void runIfItLacksAThread(Runnable callback) {
-        if (callbackQueue != null) callbackQueue.runIfItLacksAThread(callback);
+    /** From any thread, which is waiting for these callbacks: runs here those that are waiting for a spare thread. */
+    public void runThoseThatLackAThread(Predicate<Runnable> own) {
+        if (callbackQueue != null) callbackQueue.runThoseThatLackAThread(own);
     }
 
     /** Before {@link #start}: what answers {@link #cpuTime}. */
@@ -223,10 +224,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         }
     }
 
-    /**
-     * In place of {@link #start}, for a process that may be unable to start a thread: takes the turns on this one, until it is closed.
-     * The actor must run none of the application's code, since nothing watches it.
-     */
+    /** In place of {@link #start}: takes the turns on this thread until it is closed. No watchdog looks after its callbacks. */
     public void runHere(Supplier<? extends Actor> actorFactory) {
         context.handshakes = ImmediateExecutor.INSTANCE;
         try {

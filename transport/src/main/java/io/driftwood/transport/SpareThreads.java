@@ -9,8 +9,9 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Runs the callbacks that may block, in step 5 of {@link CallbackQueue}. Only {@link #takeBack} may be called off the loop. */
+/** Runs the callbacks that may block, in step 5 of {@link CallbackQueue}. Only {@link #runHere} may be called off the loop. */
 final class SpareThreads {
     static final int MAX_THREADS = 2048;
     /** In a turn. To start a thread can take the loop milliseconds. */
@@ -37,8 +38,9 @@ final class SpareThreads {
         waiting.addAll(callbacks);
     }
 
-    boolean takeBack(Runnable callback) {
-        return waiting.removeLastOccurrence(callback);
+    void runHere(Predicate<Runnable> own) {
+        for (Runnable callback : waiting)
+            if (own.test(callback) && waiting.removeLastOccurrence(callback)) runner.accept(callback);
     }
 
     /** Whether callbacks were left waiting in the last turn, with every thread in use. */

@@ -39,8 +39,15 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
 
     /** Blocks until the future is done, outside any tree: the wait may be long. An interrupt runs the task, and is kept for later. */
     public static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
+        awaitAlone(future, onInterrupt, awaited -> {});
+    }
+
+    /** The same, and a long wait runs the last task now and then. */
+    public static <T> void awaitAlone(
+            CompletableFuture<T> future, Runnable onInterrupt, Consumer<CompletableFuture<?>> lookAfter) {
         Waiter<T> waiter = new Waiter<>(future, Waiter::wake);
         waiter.onInterrupt = onInterrupt;
+        waiter.lookAfter = lookAfter;
         var unused = future.handle(waiter);
         waiter.await();
     }
