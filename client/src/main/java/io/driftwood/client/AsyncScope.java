@@ -213,16 +213,17 @@ public final class AsyncScope {
     private static void checkWasUnset(
             String name, long wanted, CompletableFuture<?> found, CompletableFuture<Void> set) {
         var unused = found.handle((old, failure) -> {
-            if (failure instanceof OutcomeUnknownException unknown) {
-                CompletableFuture<Void> late = new CompletableFuture<>();
-                checkWasUnset(name, wanted, unknown.outcome(), late);
-                return set.completeExceptionally(
-                        new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
-            }
-            if (failure != null) return set.completeExceptionally(failure);
-            boolean wasUnset = old.equals(Refs.NULL) || old.equals(wanted);
-            return wasUnset ? set.complete(null) : set.completeExceptionally(Roots.rootIsSet(name));
-        });
+                    if (failure instanceof OutcomeUnknownException unknown) {
+                        CompletableFuture<Void> late = new CompletableFuture<>();
+                        checkWasUnset(name, wanted, unknown.outcome(), late);
+                        return set.completeExceptionally(
+                                new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
+                    }
+                    if (failure != null) return set.completeExceptionally(failure);
+                    boolean wasUnset = old.equals(Refs.NULL) || old.equals(wanted);
+                    return wasUnset ? set.complete(null) : set.completeExceptionally(Roots.rootIsSet(name));
+                })
+                .exceptionally(set::completeExceptionally);
     }
 
     public CompletableFuture<Void> removeRoot(String name) {

@@ -65,7 +65,7 @@ final class OwnChanges {
             objects = 0;
             View root = visit(start, path);
             if (awaited.isEmpty()) result.complete(root);
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | Error failure) {
             result.completeExceptionally(failure);
         }
         if (result.isDone()) return;

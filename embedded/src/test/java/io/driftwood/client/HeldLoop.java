@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Holds up a client's loop, as a pause of its process would. No callback can do that, since the loop would go on without it. */
@@ -77,5 +78,22 @@ public final class HeldLoop {
     /** Waits as a receive does, for an end that has been lost. */
     public static void receiveInVain(Driftwood heap) throws InterruptedException {
         ReceiveCall.await(heap.engine(), new CompletableFuture<>());
+    }
+
+    /** Has the first loop throw so long after it has sent so many more requests, or after the future has ended. */
+    public static void failAfter(Driftwood heap, int requests, long delayNs, CompletableFuture<?> atLatest) {
+        Engine engine = heap.engine();
+        engine.post(() -> {
+            long total = engine.program.requestsSent() + requests;
+            failWhen(engine, () -> engine.program.requestsSent() >= total || atLatest.isDone(), delayNs);
+        });
+    }
+
+    private static void failWhen(Engine engine, BooleanSupplier isDue, long delayNs) {
+        if (!isDue.getAsBoolean()) engine.loop.schedule(1000, () -> failWhen(engine, isDue, delayNs));
+        else
+            engine.loop.schedule(delayNs, () -> {
+                throw new StackOverflowError("the test has broken this loop");
+            });
     }
 }

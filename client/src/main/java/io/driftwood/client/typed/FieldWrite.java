@@ -82,11 +82,15 @@ final class FieldWrite implements Slot.Sink {
 
     <R> CompletableFuture<R> commitAsync(Result<R> result) {
         CompletableFuture<R> outcome = new CompletableFuture<>();
-        var unused = batch.commitAsync().handle((done, failure) -> {
-            if (failure == null) return outcome.complete(result.get());
-            return outcome.completeExceptionally(
-                    failure instanceof OutcomeUnknownException unknown ? unknown.map(late -> result.get()) : failure);
-        });
+        var unused = batch.commitAsync()
+                .handle((done, failure) -> {
+                    if (failure == null) return outcome.complete(result.get());
+                    return outcome.completeExceptionally(
+                            failure instanceof OutcomeUnknownException unknown
+                                    ? unknown.map(late -> result.get())
+                                    : failure);
+                })
+                .exceptionally(outcome::completeExceptionally);
         return outcome;
     }
 }
