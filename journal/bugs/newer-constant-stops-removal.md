@@ -1,6 +1,6 @@
 # newer-constant-stops-removal: an older program could not remove an indexed entry that it could not read
 
-**Status.** Open. It is fixed for an index on an accessor.
+**Status.** Open. It is fixed for an index on an accessor, and for any other of up to 1,024 leaves.
 
 **Found by** an independent check.
 
@@ -8,8 +8,11 @@
 
 **Cause.** The writer made a whole record of the old value, to find the keys to remove.
 
-**Fix.** For an accessor it reads only that component, and a constant by its name. A key throws `WrongTypeException`. A lambda needs the whole record, so there the write is still refused, with no effect. Putting a known constant in the newer one's place would be a guess, which could leave a key behind. Searching the whole index for the entry would not end by a call's deadline.
+**Fix.** For an accessor it reads only that component, and a constant by its name. A key throws `WrongTypeException`. A lambda needs the whole record. So there the writer reads the whole index in its transaction, and removes the keys that lead to the entry (`KeySeeker`).
 
-**Tests.** `StoredIndexKeysTest.anOlderProgramRemovesAndReplacesEntriesThatItCannotRead` and `aKeyWithANewerConstantIsOfTheWrongType` fail without the fix. `itRemovesThemBesideALambdasIndexToo` is expected to fail.
+That is still refused, with no effect, while the index is being built, or if it has more than 1,024 leaves, which is some 40,000 keys, or is too much for one commit to validate.
+To read it outside the transaction could miss a key, if the entry was removed and put back meanwhile. Putting a known constant in the newer one's place would be a guess. Either could leave a key behind, and a search would then find a removed entry.
 
-**Cost.** None.
+**Tests.** `StoredIndexKeysTest.anOlderProgramRemovesAndReplacesEntriesThatItCannotRead`, `aKeyWithANewerConstantIsOfTheWrongType`, `itRemovesThemBesideALambdasIndexToo` and `andLeavesNoneOfTheirKeysBehind` fail without the fix. `itDoesSoHoweverLargeThatIndexIs` is expected to fail.
+
+**Cost.** Such a write conflicts with every other write to the map.

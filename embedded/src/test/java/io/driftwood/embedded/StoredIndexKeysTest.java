@@ -1,11 +1,14 @@
 package io.driftwood.embedded;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,11 +224,50 @@ class StoredIndexKeysTest extends IndexCase {
     }
 
     @Test
-    @KnownBug("newer-constant-stops-removal")
     void itRemovesThemBesideALambdasIndexToo() {
         Program<OldLeg> older = open(OldLeg.class, Index.of("port", String.class, leg -> leg.port));
         open(NewLeg.class, Index.of("port", String.class, leg -> leg.port)).put("a", new NewLeg("Hull", NewMode.AIR));
         assertDoesNotThrow(() -> older.remove("a"));
+    }
+
+    @Test
+    void andLeavesNoneOfTheirKeysBehind() {
+        Index<NewLeg, String> both = Index.ofEach("port", String.class, leg -> List.of(leg.port, "to " + leg.port));
+        Program<OldLeg> older =
+                open(OldLeg.class, Index.ofEach("port", String.class, leg -> List.of(leg.port, "to " + leg.port)));
+        Program<NewLeg> newer = open(NewLeg.class, both);
+        for (int i = 0; i < 100; i++) newer.put("k" + i, new NewLeg("p" + i, NewMode.AIR));
+        older.remove("k1");
+        older.map().removeAsync(older.scope(), "k2").join();
+        older.put("k3", new OldLeg("Hull", OldMode.values()[0]));
+        assertEquals(2 * 98, newer.within(both, Range.all()).size());
+        assertEquals(List.of("k3"), newer.find(both, "to Hull"));
+    }
+
+    @Test
+    @KnownBug("newer-constant-stops-removal")
+    void itDoesSoHoweverLargeThatIndexIs() {
+        List<Integer> days = IntStream.range(0, 1000).boxed().toList();
+        Program<NewLeg> newer = open(NewLeg.class);
+        for (int i = 0; i < 70; i++) newer.put("k" + i, new NewLeg("Hull", NewMode.AIR));
+        open(NewLeg.class, Index.ofEach("day", Integer.class, _ -> days));
+        Program<OldLeg> older = open(OldLeg.class, Index.ofEach("day", Integer.class, _ -> days));
+        assertDoesNotThrow(() -> older.remove("k1"));
+    }
+
+    @Test
+    void aTombstoneThatARemovalLeftIsNoEntry() {
+        Index<NewLeg, String> byPort = Index.of("port", String.class, leg -> leg.port);
+        Program<NewLeg> program = open(NewLeg.class, byPort);
+        program.put("a", new NewLeg("Hull", NewMode.AIR));
+        Scope raw = program.scope().raw();
+        View index = raw.read(requireNonNull(raw.getRef(program.map().ref(), 1)));
+        program.remove("a");
+        program.scope().update(tx -> tx.raw().putEntry(index.ref(), index.getBytes(1), 64, index.ref()));
+        assertEquals(List.of(), open(NewLeg.class, byPort).find(byPort, "Hull"));
+        assertEquals(0, program.map().find(program.scope(), byPort, "Hull").count());
+        program.put("a", new NewLeg("Hull", NewMode.AIR));
+        assertEquals(List.of("a"), program.find(byPort, "Hull"));
     }
 
     @Test

@@ -15,10 +15,10 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
+import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -102,7 +102,6 @@ class UnlinkingWhenFullTest {
     }
 
     @Test
-    @KnownBug("full-heap-refuses-removal")
     void soAreLongKeysAllOverAnIndex() {
         EmbeddedCluster cluster = start(40);
         Driftwood heap = cluster.connect();
@@ -117,6 +116,8 @@ class UnlinkingWhenFullTest {
             assertDoesNotThrow(() -> {
                 papers.remove(scope, -1);
             });
+            assertEquals(
+                    30 * 480, papers.find(scope, Paper.BY_LINE, Range.all()).count());
         }
     }
 

@@ -57,7 +57,9 @@ final class Damage {
         try (TypedScope scope = map.scopeFor(reader)) {
             scope.update(tx -> {
                 Ref indexed = valueOf(index, tx, key);
-                if (indexed != null && !Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))))
+                if (indexed != null
+                        && !IndexBuild.isTombstone(index, indexed)
+                        && !Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))))
                     throw found("this index of the map");
             });
         }

@@ -15,7 +15,10 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,16 @@ final class EntryWrites<V> {
     private final Class<V> type;
     private final ReadPath valuePath;
 
+    /**
+     * How a write that was too much for one request is made smaller.
+     *
+     * @param apart unless it is null, it makes the new objects beforehand, so that the commit need not carry them
+     * @param leavesTombstones whether the keys of a value that is removed stay in the indexes, so that no leaf is rewritten
+     */
+    record Way(@Nullable Scope apart, boolean leavesTombstones) {
+        static final Way USUAL = new Way(null, false);
+    }
+
     EntryWrites(Merger merger, Indexes<V> indexes, Class<V> type) {
         this.merger = merger;
         this.tree = merger.tree;
@@ -49,29 +62,27 @@ final class EntryWrites<V> {
 
     /** The keys must differ. It gives what the first had, whether or not its condition held. */
     CompletableFuture<@Nullable Handle<V>> make(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes) {
-        return make(pace, tx, writes, null);
+        return make(pace, tx, writes, Way.USUAL);
     }
 
-    /** @param apart unless it is null, it makes the new objects beforehand, so that the commit need not carry them */
-    CompletableFuture<@Nullable Handle<V>> make(
-            Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, @Nullable Scope apart) {
+    CompletableFuture<@Nullable Handle<V>> make(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, Way way) {
         // A caller that blocks keeps the body's other threads out throughout, and so never has to start again.
-        if (!pace.blocks()) return new Call(pace, tx, writes, apart).runBesideTheBody();
+        if (!pace.blocks()) return new Call(pace, tx, writes, way).runBesideTheBody();
         return completedFuture(
-                tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes, apart).run())));
+                tx.raw().<@Nullable Handle<V>>exclusively(() -> pace.result(new Call(pace, tx, writes, way).run())));
     }
 
     private final class Call {
         private final Pace pace;
         private final TypedTransaction tx;
-        private final @Nullable Scope apart;
+        private final Way way;
         private final TreeChanges changes;
         private final List<EntryWrite<V>> writes;
         private final List<Key> keys = new ArrayList<>();
         private final List<Key> changing = new ArrayList<>();
 
-        Call(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, @Nullable Scope apart) {
-            this.apart = apart;
+        Call(Pace pace, TypedTransaction tx, List<EntryWrite<V>> writes, Way way) {
+            this.way = way;
             this.pace = pace;
             this.tx = tx;
             this.writes = writes;
@@ -101,7 +112,7 @@ final class EntryWrites<V> {
                     .<@Nullable Handle<V>>thenCompose(isApplied -> isApplied
                             ? completedFuture(
                                     Handle.ofNullable(type, keys.get(0).found.value()))
-                            : new Call(pace, tx, writes, apart).run());
+                            : new Call(pace, tx, writes, way).run());
         }
 
         private CompletableFuture<Lookup> lookUp(EntryWrite<V> write) {
@@ -128,11 +139,11 @@ final class EntryWrites<V> {
         /** False if another call of the body, which was in flight with this one, has changed one of its keys. */
         private boolean apply() {
             for (Key key : keys) if (!changes.has(key.write.key(), key.found.value())) return false;
-            for (Key key : changing) for (Indexes.Edit edit : key.edits) if (edit.isOvertaken()) return false;
-            for (Key key : changing) indexes.checkFound(key.edits);
+            for (Key key : changing) for (IndexEdit edit : key.edits) if (edit.isOvertaken()) return false;
+            for (Key key : changing) key.edits.forEach(IndexEdit::checkFound);
             for (Key key : changing) key.makeValue();
             for (Key key : changing) {
-                indexes.apply(tx, key.edits, key.next);
+                for (IndexEdit edit : key.edits) edit.apply(tx, key.next, way.leavesTombstones);
                 changes.put(key.write.key(), key.next);
             }
             return true;
@@ -142,7 +153,8 @@ final class EntryWrites<V> {
         private final class Key {
             final EntryWrite<V> write;
             final Lookup found;
-            List<Indexes.Edit> edits = List.of();
+            List<IndexEdit> edits = List.of();
+            private Map<Merger, NavigableSet<byte[]>> sought = Map.of();
 
             @Nullable
             Ref next;
@@ -192,17 +204,34 @@ final class EntryWrites<V> {
                         pace,
                         tx,
                         () -> pace.after(indexes.stored(source, oldView, null))
+                                .<@Nullable StoredRecord>thenCompose(this::seekKeysIfUnreadable)
                                 .<@Nullable StoredRecord, @Nullable StoredRecord>thenCombine(
                                         pace.after(indexes.stored(source, nextView, draft)), (before, after) -> {
-                                            edits = indexes.plan(tx, write.key(), found, before, after);
+                                            edits = indexes.plan(tx, write.key(), found, before, after, sought);
                                             return after;
                                         })
                                 .thenCompose(after -> indexes.markRounding(tx, write.key(), found.tag(), after)));
             }
 
+            private CompletableFuture<@Nullable StoredRecord> seekKeysIfUnreadable(@Nullable StoredRecord old) {
+                CompletableFuture<@Nullable StoredRecord> done = completedFuture(old);
+                for (Indexes.Kept<V> index : kept) {
+                    // The leaves do not show the keys of a value that this attempt has put.
+                    if (old == null || !index.keys().cannotRead(old) || changes.hasChanged(write.key())) continue;
+                    done = done.<@Nullable NavigableSet<byte[]>>thenCompose(same ->
+                                    pace.after(new KeySeeker(index.merger().tree, tx, write.key()).from(Keys.FIRST)))
+                            .<@Nullable StoredRecord>thenApply(keys -> {
+                                sought = new HashMap<>(sought);
+                                if (keys != null) sought.put(index.merger(), keys);
+                                return old;
+                            });
+                }
+                return done;
+            }
+
             CompletableFuture<?> makeValueApart() {
-                if (apart == null || draft == null) return Pace.DONE;
-                return Parts.reshapeAsync(apart.async().allocate(Place.near(found.table()), draft))
+                if (way.apart == null || draft == null) return Pace.DONE;
+                return Parts.reshapeAsync(way.apart.async().allocate(Place.near(found.table()), draft))
                         .thenAccept(made -> next = tx.raw().keep(made));
             }
 

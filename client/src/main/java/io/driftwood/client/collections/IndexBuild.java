@@ -12,10 +12,12 @@ import io.driftwood.wire.TableLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * B6: builds an index while its map is being written to.
@@ -48,6 +50,10 @@ record IndexBuild(
     /** No entry has this for its value. */
     static Ref tombstone(BTree index) {
         return index.root;
+    }
+
+    static boolean isTombstone(BTree index, @Nullable Ref value) {
+        return Objects.equals(tombstone(index), value);
     }
 
     void run() {

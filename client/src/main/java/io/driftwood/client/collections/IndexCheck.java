@@ -131,7 +131,7 @@ record IndexCheck(
                 Source source = new Source(scope);
                 List<Lookup> found = map.await(Parts.all(some.stream().map(entry -> lookUp(source, entry.key))));
                 for (int i = 0; i < some.size(); i++)
-                    if (found.get(i).value() == null && found.get(i).tag() == 0 && isMissing(scope, some.get(i)))
+                    if (isAbsent(found.get(i)) && isMissing(scope, some.get(i)))
                         throw mayBeDamaged() ? keys.damage() : keys.mismatch();
             }
             some.clear();
@@ -151,7 +151,11 @@ record IndexCheck(
                     .value();
             if (value == null || value.id() != entry.value) return false;
             Lookup inIndex = map.await(index.lookUp(new Source(tx), entry.key, null));
-            return inIndex.value() == null && inIndex.tag() == 0;
+            return isAbsent(inIndex);
         });
+    }
+
+    private boolean isAbsent(Lookup inIndex) {
+        return inIndex.tag() == 0 && (inIndex.value() == null || IndexBuild.isTombstone(index, inIndex.value()));
     }
 }

@@ -114,6 +114,17 @@ final class IndexKeys<V> {
         return value == null ? new TreeSet<>(Keys.ORDER) : keysOf(value, inMap, Set.of());
     }
 
+    /** Whether its keys take the whole record, and it has something that this program's has no place for. */
+    boolean cannotRead(StoredRecord value) {
+        if (component != null) return false;
+        try {
+            value.as(type);
+            return false;
+        } catch (WrongTypeException isOfANewerProgram) {
+            return true;
+        }
+    }
+
     /** B8: for an index that the value is not going into now. If it never could, that is for the build to say. */
     NavigableSet<byte[]> toCount(StoredRecord value, byte[] inMap) {
         try {

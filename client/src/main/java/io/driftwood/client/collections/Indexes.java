@@ -371,20 +371,6 @@ final class Indexes<V> implements AutoCloseable {
         return all;
     }
 
-    /** A key that is to change in an index, once it has been looked up. It is to lead to the entry's new value, or to go. */
-    record Edit(
-            Kept<?> of,
-            TreeChanges changes,
-            byte[] key,
-            CompletableFuture<Lookup> found,
-            Predicate<@Nullable Ref> isExpected,
-            boolean goes) {
-        /** Whether another call of the body has changed the key since this one looked it up. */
-        boolean isOvertaken() {
-            return !changes.has(key, found.join().value());
-        }
-    }
-
     /** What has to be in the header before an entry of a leaf with this tag gets the value. */
     CompletableFuture<?> markRounding(TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
         List<CompletableFuture<Void>> marks = new ArrayList<>(0);
@@ -394,9 +380,17 @@ final class Indexes<V> implements AutoCloseable {
         return Parts.all(marks.stream());
     }
 
-    /** Begins to look up the keys that must change for an entry to go from one value to another. */
-    List<Edit> plan(
-            TypedTransaction tx, byte[] inMap, Lookup found, @Nullable StoredRecord old, @Nullable StoredRecord next) {
+    /** Begins to look up the keys that must change for an entry to go from one value to another.
+     *
+     * @param sought the old value's keys, in those indexes in which they had to be {@link KeySeeker sought}
+     */
+    List<IndexEdit> plan(
+            TypedTransaction tx,
+            byte[] inMap,
+            Lookup found,
+            @Nullable StoredRecord old,
+            @Nullable StoredRecord next,
+            Map<Merger, NavigableSet<byte[]>> sought) {
         List<Kept<V>> indexes = of(found.tag());
         Map<IndexKeys<V>, NavigableSet<byte[]>> added = new LinkedHashMap<>();
         for (Kept<V> each : indexes) added.put(each.keys, each.keys.toAdd(next, inMap));
@@ -404,16 +398,18 @@ final class Indexes<V> implements AutoCloseable {
         // Only an earlier release let a mutable value in, and it may have changed since.
         boolean mayBeMissing = old != null && !old.isImmutable();
         Predicate<@Nullable Ref> isOld = value -> mayBeMissing || Objects.equals(value, found.value());
-        List<Edit> edits = new ArrayList<>();
+        List<IndexEdit> edits = new ArrayList<>();
         for (Kept<V> each : indexes) {
             TreeChanges changes = TreeChanges.of(each.merger, tx);
-            NavigableSet<byte[]> before = each.keys.toRemove(old, inMap);
+            NavigableSet<byte[]> before = sought.get(each.merger);
+            if (before == null) before = each.keys.toRemove(old, inMap);
             NavigableSet<byte[]> after = Objects.requireNonNull(added.get(each.keys));
             NavigableSet<byte[]> both = new TreeSet<>(before);
             both.addAll(after);
             for (byte[] key : both)
-                edits.add(new Edit(
-                        each,
+                edits.add(new IndexEdit(
+                        each.merger.tree,
+                        each.keys,
                         changes,
                         key,
                         changes.lookUp(key, null),
@@ -448,50 +444,12 @@ final class Indexes<V> implements AutoCloseable {
                 .count();
     }
 
-    /** B8: for a write that was too much for a request. Returns whether it may be less now. */
-    boolean makeLighter(
-            TypedScope scope,
-            List<Kept<V>> indexes,
-            byte[] inMap,
-            @Nullable StoredRecord old,
-            @Nullable StoredRecord next) {
-        Map<Merger, NavigableSet<byte[]>> keys = new LinkedHashMap<>();
-        for (Kept<V> each : indexes) {
-            NavigableSet<byte[]> both = each.keys.toRemove(old, inMap);
-            both.addAll(each.keys.toAdd(next, inMap));
-            keys.put(each.merger, both);
-        }
-        int count = keys.values().stream().mapToInt(NavigableSet::size).sum();
-        boolean hasSplit = false;
-        for (var inTree : keys.entrySet())
-            hasSplit |= SmallerLeaves.setApart(scope, inTree.getKey(), inTree.getValue(), count);
-        return hasSplit;
-    }
-
     /** Waits for the look-ups, and leaves out the edits of an index that is being dropped. */
-    CompletableFuture<Void> await(TypedTransaction tx, List<Edit> edits) {
+    CompletableFuture<Void> await(TypedTransaction tx, List<IndexEdit> edits) {
         if (edits.isEmpty()) return Pace.DONE;
-        return Parts.all(edits.stream().map(Edit::found))
+        return Parts.all(edits.stream().map(IndexEdit::found))
                 .thenCompose(found ->
-                        edits.removeIf(edit -> edit.found.join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE);
-    }
-
-    void checkFound(List<Edit> edits) {
-        for (Edit edit : edits) {
-            if (edit.found.join().tag() == BUILDING
-                    || edit.isExpected.test(edit.found.join().value())) continue;
-            throw schema.heap().hasHadLoss() ? edit.of.keys.damage() : edit.of.keys.mismatch();
-        }
-    }
-
-    void apply(TypedTransaction tx, List<Edit> edits, @Nullable Ref next) {
-        for (Edit edit : edits) {
-            Ref value = edit.goes ? null : next;
-            // B6. A build may have read the old value, and have yet to put its key in.
-            boolean needsTombstone = value == null && edit.found.join().tag() == BUILDING;
-            edit.changes.put(
-                    edit.key, needsTombstone ? tx.raw().keep(IndexBuild.tombstone(edit.of.merger.tree)) : value);
-        }
+                        edits.removeIf(edit -> edit.found().join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE);
     }
 
     private boolean build(Index<V, ?> index) {

@@ -3,7 +3,6 @@ package io.driftwood.client.collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
@@ -21,7 +20,10 @@ import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -143,11 +145,25 @@ final class MapWriter<V> {
         private CompletableFuture<@Nullable Handle<V>> transactOrLighten() {
             CompletableFuture<@Nullable Handle<V>> first = transactOrSendApart();
             if (!pace.blocks()) return first;
-            return first.exceptionallyCompose(failure -> Parts.cause(failure) instanceof BadArgumentException refusal
-                            && SmallerLeaves.wouldHelp(refusal)
-                            && makeLighter()
-                    ? transact()
-                    : first);
+            return first.exceptionallyCompose(failure -> {
+                if (!SmallerLeaves.wouldHelp(Parts.cause(failure))) return first;
+                Map<Merger, NavigableSet<byte[]>> keys = indexKeys();
+                try {
+                    return SmallerLeaves.setApart(scope, keys) ? transact() : first;
+                } catch (HeapFullException full) {
+                    if (!value.isRemoval() || tree.schema.heap().protocol() < SmallerLeaves.TOMBSTONES_PROTOCOL)
+                        throw full;
+                    return completedFuture(removeInPlace(keys));
+                }
+            });
+        }
+
+        private @Nullable Handle<V> removeInPlace(Map<Merger, NavigableSet<byte[]>> keys) {
+            EntryWrites.Way way = new EntryWrites.Way(null, true);
+            Handle<V> old = scope.<@Nullable Handle<V>>transact(
+                    tx -> pace.<@Nullable Handle<V>>result(inTransaction.make(pace, tx, List.of(write), way)));
+            SmallerLeaves.clearTombstones(scope, keys);
+            return old;
         }
 
         /** The commit validates a mutable value that is replaced by its whole image, and may have no room for the new one too. */
@@ -155,17 +171,17 @@ final class MapWriter<V> {
             CompletableFuture<@Nullable Handle<V>> first = transact();
             if (!write.replaces() || !indexes.areNone()) return first;
             return first.exceptionallyCompose(failure -> {
-                if (!(Parts.cause(failure) instanceof BadArgumentException refusal && SmallerLeaves.wouldHelp(refusal)))
-                    return first;
+                if (!SmallerLeaves.wouldHelp(Parts.cause(failure))) return first;
                 Scope apart = Parts.scopeFor(tree.schema.heap(), scope);
                 return Pace.DONE
                         .<@Nullable Handle<V>>thenCompose(now -> pace.<@Nullable Handle<V>>transact(
-                                scope, tx -> inTransaction.make(pace, tx, List.of(write), apart)))
+                                scope,
+                                tx -> inTransaction.make(pace, tx, List.of(write), new EntryWrites.Way(apart, false))))
                         .whenComplete((old, again) -> apart.close());
             });
         }
 
-        private boolean makeLighter() {
+        private Map<Merger, NavigableSet<byte[]>> indexKeys() {
             Lookup found = tree.await(tree.lookUp(source, key, Fetch.<V>alone().path(type)));
             Handle<V> given = value.handle();
             V record = value.record();
@@ -175,7 +191,13 @@ final class MapWriter<V> {
             StoredRecord old = pace.<@Nullable StoredRecord>result(indexes.stored(source, found.view(), null));
             StoredRecord next = pace.<@Nullable StoredRecord>result(indexes.stored(source, object, draft));
             tree.await(indexes.learnOf(scope, found.tag()));
-            return indexes.makeLighter(scope, indexes.of(found.tag()), key, old, next);
+            Map<Merger, NavigableSet<byte[]>> keys = new LinkedHashMap<>();
+            for (Indexes.Kept<V> each : indexes.of(found.tag())) {
+                NavigableSet<byte[]> both = each.keys().toRemove(old, key);
+                both.addAll(each.keys().toAdd(next, key));
+                keys.put(each.merger(), both);
+            }
+            return keys;
         }
 
         private CompletableFuture<@Nullable Handle<V>> transact() {

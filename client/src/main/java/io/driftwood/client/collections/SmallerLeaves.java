@@ -1,6 +1,8 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Lookup;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
@@ -8,13 +10,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.stream.Stream;
 
 /**
  * B8. A shard rewrites a whole leaf for each key that comes or goes, so a step with many keys can be too much for a request. It
- * cannot be divided, since a map and its indexes change together. But the leaves can be, which changes no entry.
+ * cannot be divided, since a map and its indexes change together. But the leaves can be, which changes no entry. If the heap has no room
+ * for that, a removal puts tombstones at its keys, which rewrites nothing, and then takes them out one by one.
  */
 final class SmallerLeaves {
+    /** Clients of earlier protocols expect no tombstone in an index that is ready. */
+    static final int TOMBSTONES_PROTOCOL = 10;
+
     /** For all the leaves of a step. Each is copied, rewritten and perhaps split, and all may be on one shard. */
     private static final int MAX_STEP_BYTES = Limit.REWRITTEN_BYTES.max() / 4;
 
@@ -22,9 +30,10 @@ final class SmallerLeaves {
 
     private SmallerLeaves() {}
 
-    static boolean wouldHelp(BadArgumentException refusal) {
-        return Stream.of(Limit.REWRITTEN_BYTES, Limit.REQUEST_BYTES, Limit.TRANSACTION_LOCKS)
-                .anyMatch(limit -> String.valueOf(refusal.getMessage()).contains(limit.toString()));
+    static boolean wouldHelp(Throwable refusal) {
+        return refusal instanceof BadArgumentException
+                && Stream.of(Limit.REWRITTEN_BYTES, Limit.REQUEST_BYTES, Limit.TRANSACTION_LOCKS)
+                        .anyMatch(limit -> String.valueOf(refusal.getMessage()).contains(limit.toString()));
     }
 
     /**
@@ -33,7 +42,7 @@ final class SmallerLeaves {
      *
      * @param keysInStep in this tree and others
      */
-    static boolean setApart(TypedScope scope, Merger of, Collection<byte[]> keys, int keysInStep) {
+    private static boolean setApart(TypedScope scope, Merger of, Collection<byte[]> keys, int keysInStep) {
         boolean hasSplit = false;
         for (byte[] key : keys) {
             try (TypedScope brief = of.tree.schema.in(Parts.scopeFor(of.tree.schema.heap(), scope))) {
@@ -41,6 +50,13 @@ final class SmallerLeaves {
                         Parts.reshape(() -> brief.transact(tx -> setApart(tx, of, key, MAX_STEP_BYTES / keysInStep)));
             }
         }
+        return hasSplit;
+    }
+
+    static boolean setApart(TypedScope scope, Map<Merger, NavigableSet<byte[]>> keys) {
+        int count = keys.values().stream().mapToInt(NavigableSet::size).sum();
+        boolean hasSplit = false;
+        for (var inTree : keys.entrySet()) hasSplit |= setApart(scope, inTree.getKey(), inTree.getValue(), count);
         return hasSplit;
     }
 
@@ -56,5 +72,18 @@ final class SmallerLeaves {
         if (fences.isEmpty()) return false;
         of.tree.await(TreeChanges.of(of, tx).cut(leaf, fences));
         return true;
+    }
+
+    /** Those that are left when the scope's time is up take room, and do no other harm. */
+    static void clearTombstones(TypedScope scope, Map<Merger, NavigableSet<byte[]>> keys) {
+        try {
+            keys.forEach((index, inTree) -> inTree.forEach(key -> scope.update(tx -> {
+                TreeChanges changes = TreeChanges.of(index, tx);
+                Lookup found = index.tree.await(changes.lookUp(key, null));
+                if (found.tag() == 0 && IndexBuild.isTombstone(index.tree, found.value())) changes.put(key, null);
+            })));
+        } catch (DriftwoodException e) {
+            // The entry has gone, so the call must not fail.
+        }
     }
 }

@@ -67,6 +67,7 @@ final class TreeChanges implements Deferred {
 
     private volatile boolean hasPut;
     private volatile boolean splitsOnlyToInsert;
+    private volatile boolean changesInPlace;
     private volatile boolean keepsLeavesWithValues;
 
     /** @param found what the tree has, which is validated */
@@ -113,6 +114,10 @@ final class TreeChanges implements Deferred {
         }
         return tx.readAsync(change.value, path)
                 .thenApply(view -> new Lookup(found.table(), found.tag(), found.entries(), change.value, view));
+    }
+
+    boolean hasChanged(byte[] key) {
+        return Objects.requireNonNull(known.get(key)).isChange();
     }
 
     boolean hasLookedUp(byte[] key) {
@@ -174,6 +179,12 @@ final class TreeChanges implements Deferred {
     /** For when the heap has no room for a split: a value that is only replaced then breaks B3 instead. */
     void splitOnlyToInsert() {
         splitsOnlyToInsert = true;
+    }
+
+    /** The same, and a leaf in which values are only replaced is not rewritten, however many those are. */
+    void changeInPlace() {
+        splitOnlyToInsert();
+        changesInPlace = true;
     }
 
     @Override
@@ -283,7 +294,8 @@ final class TreeChanges implements Deferred {
                 ? TableLayout.MAX_ENTRIES
                 : hasFoundRoom ? Splitter.mostEntries(first.key) : CAPACITY;
         boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
-        if (!fits || changes.size() > MAX_SINGLE_WRITES)
+        boolean isInPlace = changesInPlace && added + removed == 0;
+        if (!fits || (changes.size() > MAX_SINGLE_WRITES && !isInPlace))
             return tx.recall(node)
                     .thenCompose(view -> tree.checked(source, first.key, TreeNode.of(new Source.Page(view))))
                     .thenApply(read -> rewrite(read, changes, added > 0));
