@@ -15,4 +15,4 @@ At first the turn was claimed in a transaction, and 11 of 120 opens still lost t
 **Tests.** `ConcurrentBuildsTest.aProgramThatOpensAMapDuringABuildDoesNotRepeatIt` fails without the fix. It counted the second program's calls of the function, which every `open` now makes, and now expects it to commit nothing while the first is held up.
 `theTurnOfABuilderThatDiedIsTakenOver` pins the field.
 
-**Cost.** A header has eight more bytes after its last declaration. The last release ignores them, or writes its next declaration over them, and builds without waiting. A build takes two more transactions.
+**Cost.** A header has eight more bytes after its last declaration. The last release ignores them, or writes its next declaration over them, and builds without waiting. A build takes three more writes. A builder that lives, but whose function never returns, keeps the others waiting.
