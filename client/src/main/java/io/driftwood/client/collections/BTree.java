@@ -67,6 +67,15 @@ final class BTree implements AutoCloseable {
         return spread.inTree(encoded, root);
     }
 
+    /** What an index has at a key that has gone, and can't be taken out yet (B6, B8). No entry has this for its value. */
+    Ref tombstone() {
+        return root;
+    }
+
+    boolean isTombstone(@Nullable Ref value) {
+        return value != null && tombstone().equals(value);
+    }
+
     /** Whether it has a few thousand keys at most, as last heard. */
     boolean isSmall() {
         return rootLevel.get() < 2;

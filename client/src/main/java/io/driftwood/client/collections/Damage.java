@@ -58,7 +58,7 @@ final class Damage {
             scope.update(tx -> {
                 Ref indexed = valueOf(index, tx, key);
                 if (indexed != null
-                        && !IndexBuild.isTombstone(index, indexed)
+                        && !index.isTombstone(indexed)
                         && !Objects.equals(indexed, valueOf(map, tx, Index.keyInMap(key))))
                     throw found("this index of the map");
             });

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.ReadPath;
-import io.driftwood.client.Ref;
 import io.driftwood.client.collections.TreeNode.Entry;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -12,12 +11,10 @@ import io.driftwood.wire.TableLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * B6: builds an index while its map is being written to.
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The index begins as one leaf with the tag {@link Indexes#BUILDING}, which its splits pass on.
  *   <li>The build scans the map. It works out each leaf's index entries, and sets the index's bit in that leaf if it is still as it was
  *       read. From then on, whoever writes there keeps the index (B5).
- *   <li>In an index leaf that is being built, a writer expects nothing, and puts a {@link #tombstone} where it would remove a key.
+ *   <li>In an index leaf that is being built, a writer expects nothing, and puts a {@link BTree#tombstone} where it would remove a key.
  *   <li>The build sorts many entries at a time, and {@link Backfill} puts each in unless its key is there. A write since step 2 would
  *       have left a value or a tombstone at that key, so an entry that goes in is still right.
  *   <li>Once it has been through the whole map, it clears each index leaf of its tag and its tombstones. Nothing is backfilled
@@ -46,15 +43,6 @@ record IndexBuild(
     private static final int MAX_TAGGED_AT_ONCE = 256;
 
     private record Tagging(TreeNode leaf, List<Entry> entries, CompletableFuture<?> done) {}
-
-    /** No entry has this for its value. */
-    static Ref tombstone(BTree index) {
-        return index.root;
-    }
-
-    static boolean isTombstone(BTree index, @Nullable Ref value) {
-        return Objects.equals(tombstone(index), value);
-    }
 
     void run() {
         for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
@@ -125,7 +113,7 @@ record IndexBuild(
 
     private void finish(TypedTransaction tx, TreeNode leaf) {
         if (leaf.tag() != Indexes.BUILDING) return;
-        long tombstone = tombstone(index.tree).id();
+        long tombstone = index.tree.tombstone().id();
         for (int i = 0; i < leaf.size(); i++) {
             if (leaf.page().view().getId(i) != tombstone) continue;
             List<Entry> live = leaf.entries();

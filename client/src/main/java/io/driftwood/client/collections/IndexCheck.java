@@ -156,6 +156,6 @@ record IndexCheck(
     }
 
     private boolean isAbsent(Lookup inIndex) {
-        return inIndex.tag() == 0 && (inIndex.value() == null || IndexBuild.isTombstone(index, inIndex.value()));
+        return inIndex.tag() == 0 && (inIndex.value() == null || index.isTombstone(inIndex.value()));
     }
 }

@@ -23,7 +23,7 @@ record IndexEdit(
 
     void checkFound() {
         Ref value = found.join().value();
-        if (isBeingBuilt() || isExpected.test(IndexBuild.isTombstone(index, value) ? null : value)) return;
+        if (isBeingBuilt() || isExpected.test(index.isTombstone(value) ? null : value)) return;
         throw index.schema.heap().hasHadLoss() ? keys.damage() : keys.mismatch();
     }
 
@@ -33,7 +33,7 @@ record IndexEdit(
         // B6. A build may have read the old value, and have yet to put its key in.
         boolean needsTombstone = value == null && (rewritesNothing || isBeingBuilt());
         if (rewritesNothing) changes.changeInPlace();
-        changes.put(key, needsTombstone ? tx.raw().keep(IndexBuild.tombstone(index)) : value);
+        changes.put(key, needsTombstone ? tx.raw().keep(index.tombstone()) : value);
     }
 
     private boolean isBeingBuilt() {

@@ -64,7 +64,7 @@ record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, 
         return scan.<R>stream(
                 item -> Damage.isSuspect(map.tree(), item.source(), item.key(), item.value()), (item, isSuspect) -> {
                     if (requireNonNull(item.value()).id()
-                            == IndexBuild.tombstone(scan.tree).id()) return null;
+                            == scan.tree.tombstone().id()) return null;
                     if (isSuspect) Damage.ruleOutInIndex(map.tree(), scan.tree, item.source(), item.key());
                     if (mayHaveOthers && map.indexes().isOfAnotherRecord(context, requireNonNull(item.value())))
                         return null;

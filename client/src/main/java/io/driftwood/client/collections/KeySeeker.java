@@ -33,8 +33,7 @@ final class KeySeeker {
             if (leaf.tag() == Indexes.BUILDING || ++leaves > MAX_LEAVES) return CompletableFuture.completedFuture(null);
             for (int i = 0; i < leaf.size(); i++)
                 if (Arrays.equals(Index.keyInMap(leaf.key(i)), inMap)
-                        && leaf.page().view().getId(i)
-                                != IndexBuild.tombstone(index).id()) found.add(leaf.key(i));
+                        && leaf.page().view().getId(i) != index.tombstone().id()) found.add(leaf.key(i));
             return from(leaf.high());
         });
     }

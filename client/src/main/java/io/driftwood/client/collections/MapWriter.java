@@ -151,7 +151,7 @@ final class MapWriter<V> {
                 try {
                     return SmallerLeaves.setApart(scope, keys) ? transact() : first;
                 } catch (HeapFullException full) {
-                    if (!value.isRemoval() || tree.schema.heap().protocol() < SmallerLeaves.TOMBSTONES_PROTOCOL)
+                    if (!value.isRemoval() || tree.schema.heap().protocol() < SmallerLeaves.TOMBSTONES_SINCE_PROTOCOL)
                         throw full;
                     return completedFuture(removeInPlace(keys));
                 }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 final class SmallerLeaves {
     /** Clients of earlier protocols expect no tombstone in an index that is ready. */
-    static final int TOMBSTONES_PROTOCOL = 10;
+    static final int TOMBSTONES_SINCE_PROTOCOL = 10;
 
     /** For all the leaves of a step. Each is copied, rewritten and perhaps split, and all may be on one shard. */
     private static final int MAX_STEP_BYTES = Limit.REWRITTEN_BYTES.max() / 4;
@@ -80,7 +80,7 @@ final class SmallerLeaves {
             keys.forEach((index, inTree) -> inTree.forEach(key -> scope.update(tx -> {
                 TreeChanges changes = TreeChanges.of(index, tx);
                 Lookup found = index.tree.await(changes.lookUp(key, null));
-                if (found.tag() == 0 && IndexBuild.isTombstone(index.tree, found.value())) changes.put(key, null);
+                if (found.tag() == 0 && index.tree.isTombstone(found.value())) changes.put(key, null);
             })));
         } catch (DriftwoodException e) {
             // The entry has gone, so the call must not fail.
