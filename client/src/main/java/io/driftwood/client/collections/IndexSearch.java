@@ -63,8 +63,8 @@ record IndexSearch<V, I>(OpenedMap<V> map, Name name, Context context, Index<V, 
         boolean mayHaveOthers = searched.keys().heaps.component() != null || index.component != null;
         return scan.<R>stream(
                 item -> Damage.isSuspect(map.tree(), item.source(), item.key(), item.value()), (item, isSuspect) -> {
-                    if (requireNonNull(item.value()).id()
-                            == scan.tree.tombstone().id()) return null;
+                    // B8: a tombstone. A value that the transaction has put has no id yet.
+                    if (requireNonNull(item.value()).type() == Parts.INDEX_NODE) return null;
                     if (isSuspect) Damage.ruleOutInIndex(map.tree(), scan.tree, item.source(), item.key());
                     if (mayHaveOthers && map.indexes().isOfAnotherRecord(context, requireNonNull(item.value())))
                         return null;
