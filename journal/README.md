@@ -82,6 +82,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Zones](zones.md) | Suspend an absent member after the grace period | One clean restart beside a lost zone stopped half the shards |
 | [Farewells](farewells.md) | A stop drops nobody, and the other members vouch for its disk | A stop beside a pause of 5 s did more harm than a crash |
+| [Pledges](pledges.md) | A farewell is also kept on the disk, and counts only beside its sponsor | A second stop or a crash beside a dead zone left shards waiting for it |
 | [Changing credentials](reloading-credentials.md) | Compare the files' texts every second, take a set only whole, and close what it no longer admits | A change of the authority took three restarts of every node |
 | [Histograms and alerts](histograms.md) | Fixed buckets, filled for each frame, entry and batch | They add up over 400 nodes, and cost no work for each request |
 | [Restarting each zone](zone-restarts.md) | Answer a look-up from a leaf that the transaction has read | The call that failed made 161 reads, and now makes 11. No hand-over took over 190 ms |

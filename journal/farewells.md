@@ -45,6 +45,6 @@ To keep that narrow, a farewell lapses once the group has had a leader for ten e
 
 ## The price
 
-- Two regressions are open. If a node is stopped in the first 30 s of a zone's outage, the shard's last member must keep running until it is back: [crash-beside-stopped-node](bugs/crash-beside-stopped-node.md) and [two-stops-beside-zone](bugs/two-stops-beside-zone.md).
+- By itself, this needs the shard's last member to keep running until the stopped one is back. [Pledges](pledges.md) mend that.
 - A stop takes 12 s if too few partners answer, unless they have said farewell themselves.
 - Three new messages, in protocol 10. Until an upgrade is finished, R9's early suspension stays, with its faults.

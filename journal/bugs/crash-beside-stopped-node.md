@@ -1,6 +1,6 @@
 # crash-beside-stopped-node: a crash beside a dead zone and a stopped node leaves shards waiting for the zone
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,14 +8,8 @@
 
 **Cause.** The stop no longer drops C, and after it there is no majority with which to drop C at 30 s. B's farewell was only in A's memory.
 
-**Fix.** None yet. Three were weighed, and none was built.
+**Fix.** When C has been silent for the grace period, A ends its identity and writes a pledge to B on its disk (R11). If the directory has lost its majority, the leaders of the other shards drop C by themselves. [pledges.md](../pledges.md) has the argument, and the options that were weighed: to drop C at the stop, to save the farewell at once, and to have B stay.
 
-- To drop C at the stop is R9, and brings back both of its bugs.
-- To keep the farewell on a disk loses data. C may return, A and C confirm writes without B, C fall silent, and A be put back to a snapshot. A and B then have just the disks that they have here, so a rule that goes on here loses those writes, with only one old disk. So once B has left, either C can stand in for B, or A can crash, but not both.
-- B could stay until C's grace period is over, and C is dropped. That is safe, but it takes up to all of the 30 s that a stop is allowed, and nodes that are stopped in turn would again drop the first, unless its farewell exempted it. This is the one left to try.
+**Tests.** `ZoneOutageTest.afterTheGracePeriodANodeCanCrashThoughItsPartnerIsStillStopped` fails without the fix. `FarewellTest.aRunningMemberThatHasPledgedItselfGoesOnWithNobodyElse` catches the planted bug `pledged-and-stayed`.
 
-R10 stays, since the old bugs were worse. [pause-beside-a-stop](pause-beside-a-stop.md) took only one stop beside a short pause, and [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) ended in a salvage. This one takes a zone's outage and two more nodes down at once, loses nothing, and ends when the zone is back or with `recover --gone`.
-
-**Tests.** `ZoneOutageTest.afterTheGracePeriodANodeCanCrashThoughItsPartnerIsStillStopped` is expected to fail.
-
-**Cost.** None.
+**Cost.** If C returns after the grace period and B does not, the shard waits for B or for `recover --gone`, as it did in the last release.

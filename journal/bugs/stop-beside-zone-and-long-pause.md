@@ -1,6 +1,6 @@
 # stop-beside-zone-and-long-pause: a restart beside a dead zone and a long pause leaves shards waiting for the zone
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a test of the fix for the shorter pause.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Nobody answers the farewell, so it has no sponsor, and the stop counts as a crash.
 
-**Fix.** None yet. No wait is long enough for every pause. A member that gives up could safely name one sponsor unanswered, but it can't tell the paused partner from the dead one. That was not built.
+**Fix.** A member that gives up names the voter that it heard last, and writes that on its disk ([pledges.md](../pledges.md)). If the zone and the partner fell silent together, it may name the wrong one. The stop then counts as a crash. It can't name both: the planted bug `every-voter-sponsors` shows what that loses.
 
-**Tests.** `ZoneOutageTest.soItCanIfThePauseOutlastsTheStop` is expected to fail.
+**Tests.** `ZoneOutageTest.soItCanIfThePauseOutlastsTheStop` fails without the fix.
 
-**Cost.** None.
+**Cost.** A stop whose disk hangs can take 1.2 s longer.

@@ -1,6 +1,6 @@
 # two-stops-beside-zone: stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** the design of R10.
 
@@ -8,10 +8,8 @@
 
 **Cause.** Farewells are kept in memory, and no member has kept running.
 
-**Fix.** None yet. The last member could write on its disk, as it stops, that it has gone on with nobody. A snapshot of that disk could be used twice, so this needs an argument of its own and a change of format. It was not built.
+**Fix.** Each member leaves a pledge on its disk, which names the other. A snapshot of one disk can't be used twice, since the other disk shows the vote (R11). [pledges.md](../pledges.md) has the argument.
 
-R10 stays, since the old bugs were worse. [pause-beside-a-stop](pause-beside-a-stop.md) took only one stop beside a short pause, and [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) ended in a salvage. This one takes a zone's outage and two more nodes down at once, loses nothing, and ends when the zone is back or with `recover --gone`.
+**Tests.** `ZoneOutageTest.whileAZoneIsDownBothOtherNodesOfAShardCanBeStopped` fails without the fix. The simulator's scene `stop-beside-absence` makes both stops, and then offers one pledge again. The planted bugs are `no-pledge`, `pledge-of-any-sponsor`, `pledge-without-sponsor` and `pledge-after-a-vote`.
 
-**Tests.** `ZoneOutageTest.whileAZoneIsDownBothOtherNodesOfAShardCanBeStopped` is expected to fail.
-
-**Cost.** None.
+**Cost.** One small record on the disk at each stop, and one more field in a message of protocol 10.

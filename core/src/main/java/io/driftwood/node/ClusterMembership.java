@@ -163,7 +163,7 @@ final class ClusterMembership {
         }
         if (self.identity().isNone()) warnIfUnformed(now);
         else heartbeatIfDue();
-        partners.tick(now);
+        partners.tick(now, heartbeats.isInTouch());
         witness.saveIfDue();
         Coordinator coordinator = coordinator();
         if ((coordinator == null && heartbeats.isInTouch()) || !isIntroductionDue(now)) return;

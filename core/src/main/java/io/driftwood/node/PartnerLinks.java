@@ -1,9 +1,11 @@
 package io.driftwood.node;
 
+import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.MembershipMessage.LinkProbe;
 import io.driftwood.platform.Link;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -25,13 +27,14 @@ final class PartnerLinks {
     private final TreeSet<Integer> proven = new TreeSet<>();
     private final TreeSet<Integer> retried = new TreeSet<>();
     private long dueNs;
+    private int probesOutOfTouch;
 
     PartnerLinks(NodeContext self) {
         this.self = self;
         dueNs = self.loop.nanoTime();
     }
 
-    void tick(long nowNs) {
+    void tick(long nowNs, boolean isInTouch) {
         if (nowNs - dueNs < 0 || self.id() == 0 || self.map().protocol() < SINCE_PROTOCOL) return;
         dueNs = nowNs + HEARTBEATS_PER_PROBE * self.settings.directory().heartbeatNs();
         TreeSet<Integer> partners = new TreeSet<>();
@@ -49,6 +52,17 @@ final class PartnerLinks {
         proven.retainAll(partners);
         retried.clear();
         for (int partner : partners) if (probe(partner)) unanswered.merge(partner, 1, Integer::sum);
+        // A change of coordinator is no reason for a leader to drop a member that may only be behind a cut link.
+        probesOutOfTouch = isInTouch ? 0 : probesOutOfTouch + 1;
+        boolean hasCoordinator = probesOutOfTouch <= MAX_UNANSWERED;
+        List<Integer> outwaited = partners.stream().filter(this::isOutwaited).toList();
+        self.loops.tellMembersNews("outwaited", members -> members.outwaited(outwaited, hasCoordinator));
+    }
+
+    private boolean isOutwaited(int partner) {
+        DirectorySettings settings = self.settings.directory();
+        long probeNs = HEARTBEATS_PER_PROBE * settings.heartbeatNs();
+        return isSilent(partner) && (unanswered.getOrDefault(partner, 0) - 1) * probeNs >= settings.graceNs();
     }
 
     private boolean probe(int partner) {

@@ -54,7 +54,7 @@ public final class ServerNode implements Actor {
     /** How many ticks a graceful stop waits for other members to take the lead. */
     private static final int HAND_OVER_TICKS = 60;
 
-    /** How many election timeouts it then waits for its farewells to be heard, however late it is. */
+    /** How many election timeouts it then waits for its farewells to be heard, however late it is, and at last for its disk. */
     private static final int FAREWELL_ELECTIONS = 4;
 
     /** Until how many after the stop began it goes on waiting, since the one partner that is left may be paused. */
@@ -319,7 +319,10 @@ public final class ServerNode implements Actor {
         };
         long electionNs = self.settings.replication().electionNs();
         long leftNs = stopBeganNs + STOP_ELECTIONS * electionNs - self.loop.nanoTime();
-        self.loop.schedule(Math.max(FAREWELL_ELECTIONS * electionNs, leftNs), once);
+        self.loop.schedule(Math.max(FAREWELL_ELECTIONS * electionNs, leftNs), () -> {
+            if (!closed && !isDone[0]) self.loops.tellMembers(Replication::giveUpOnAnswers);
+            self.loop.schedule(FAREWELL_ELECTIONS * electionNs, once);
+        });
         self.loops.awaitAll(NodeLoop::sayFarewell, once);
     }
 

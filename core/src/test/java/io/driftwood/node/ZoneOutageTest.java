@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -75,7 +74,6 @@ class ZoneOutageTest {
     private static void assertNoZoneHasAMajority(TestCluster cluster) {
         for (ServerNode node : cluster.nodes()) {
             for (MemberStatus member : node.members()) {
-                if (!isPlacedInEveryZone(node.map(), member.group())) continue;
                 List<String> zones = member.voters().stream()
                         .map(voter -> Objects.requireNonNull(node.map().node(voter))
                                 .site()
@@ -85,18 +83,6 @@ class ZoneOutageTest {
                     assertTrue(2 * Collections.frequency(zones, zone) <= zones.size(), member::toString);
             }
         }
-    }
-
-    /** After the grace period, a group is repaired in the two zones that are left. */
-    private static boolean isPlacedInEveryZone(ClusterMap map, int id) {
-        return map.groups()
-                        .filter(group -> group.id() == id)
-                        .flatMapToInt(group -> IntStream.of(group.nodes()))
-                        .mapToObj(node ->
-                                Objects.requireNonNull(map.node(node)).site().zone())
-                        .distinct()
-                        .count()
-                == 3;
     }
 
     private static boolean isEveryGroupLed(TestCluster cluster) {
@@ -246,10 +232,10 @@ class ZoneOutageTest {
         restartBesideAPause(seed, seed < 6 ? 3500 : 10_000);
     }
 
-    @Test
-    @KnownBug("stop-beside-zone-and-long-pause")
-    void soItCanIfThePauseOutlastsTheStop() {
-        restartBesideAPause(1, 25_000);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItCanIfThePauseOutlastsTheStop(int seed) {
+        restartBesideAPause(seed, 25_000);
     }
 
     private static void restartBesideAPause(int seed, int pauseMs) {
@@ -278,29 +264,33 @@ class ZoneOutageTest {
         }
     }
 
-    @Test
-    @KnownBug("crash-beside-stopped-node")
-    void afterTheGracePeriodANodeCanCrashThoughItsPartnerIsStillStopped() {
-        try (TestCluster cluster = cluster(1)) {
-            kill(cluster, zone(0));
-            cluster.run(5000 * MS);
-            stop(cluster, 2);
-            cluster.run(35_000 * MS);
-            kill(cluster, zone(1));
-            start(cluster, 1, 4, 2);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void afterTheGracePeriodANodeCanCrashThoughItsPartnerIsStillStopped(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            int stopped = zone((seed + 1) % 3)[seed / 3 % 2];
+            kill(cluster, zone((seed + 2) % 3));
+            cluster.run((seed < 6 ? 5000 : 25_000) * MS);
+            stop(cluster, stopped);
+            cluster.run((seed < 6 ? 35_000 : 8000) * MS);
+            kill(cluster, zone(seed % 3));
+            start(cluster, zone(seed % 3));
+            start(cluster, stopped);
             awaitService(cluster);
         }
     }
 
-    @Test
-    @KnownBug("two-stops-beside-zone")
-    void whileAZoneIsDownBothOtherNodesOfAShardCanBeStopped() {
-        try (TestCluster cluster = cluster(1)) {
-            kill(cluster, zone(0));
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileAZoneIsDownBothOtherNodesOfAShardCanBeStopped(int seed) {
+        try (TestCluster cluster = cluster(seed)) {
+            int stopped = zone((seed + 1) % 3)[seed / 3 % 2];
+            kill(cluster, zone((seed + 2) % 3));
             cluster.run(5000 * MS);
-            stop(cluster, 2);
-            stopWithin(20_000, cluster, zone(1));
-            start(cluster, 1, 4, 2);
+            stop(cluster, stopped);
+            stopWithin(20_000, cluster, zone(seed % 3));
+            start(cluster, zone(seed % 3));
+            start(cluster, stopped);
             awaitService(cluster);
         }
     }

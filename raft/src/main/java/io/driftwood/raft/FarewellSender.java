@@ -5,9 +5,11 @@ import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.FarewellAckMessage;
 import io.driftwood.raft.message.FarewellMessage;
+import io.driftwood.raft.message.Pledge;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftMessageType;
 import io.driftwood.raft.message.RaftSender;
+import io.driftwood.raft.recovery.Vouching;
 import io.driftwood.wire.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,9 +17,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** R10. Tells the other voters how a stopping member's identity ended. The first to answer is made its one sponsor. */
+/** R10. Tells the other voters how a stopping member's identity ended. The first to answer is made its one sponsor, and is named in its pledge (R11). */
 final class FarewellSender {
     private final RaftSender sender;
+    private final Pledges pledges;
+    private final Vouching vouching;
     private final int group;
     private final RaftLog log;
     private final Identity ended;
@@ -30,16 +34,19 @@ final class FarewellSender {
     private final Set<Identity> stopped;
 
     private @Nullable Identity sponsor;
+    private boolean hasGivenUp;
 
     /** Ends the member's identity, so that it acknowledges nothing after what it tells of. */
-    FarewellSender(Member member, RaftSender sender) {
-        this.sender = sender;
+    FarewellSender(Member member, RaftContext context) {
+        sender = context.sender();
+        pledges = context.pledges();
+        vouching = member.vouching();
         group = member.id();
         log = member.log();
         ended = member.identity();
         member.newIncarnation("its node is stopping");
-        sponsored = member.vouching().sponsored();
-        stopped = new HashSet<>(member.vouching().ended());
+        sponsored = vouching.sponsored();
+        stopped = new HashSet<>(vouching.ended());
         term = log.term();
         end = log.positionAt(log.lastIndex());
         unanswered = new ArrayList<>(end.configuration().voters());
@@ -60,6 +67,7 @@ final class FarewellSender {
     }
 
     void receive(RaftHeader header, Reader body) {
+        vouching.heardFrom(header.from().node());
         if (header.type() == RaftMessageType.FAREWELL) stopped.add(header.from());
         else if (header.type() == RaftMessageType.FAREWELL_ACK) answered(header, FarewellAckMessage.read(body));
     }
@@ -67,11 +75,30 @@ final class FarewellSender {
     private void answered(RaftHeader header, FarewellAckMessage ack) {
         if (header.to() != ended.incarnation() || !unanswered.contains(header.from())) return;
         if (sponsor == null) {
-            sponsor = header.from();
-            send();
+            name(header.from());
         } else if (ack.isFromSponsor() || !sponsor.equals(header.from())) {
             unanswered.remove(header.from());
         }
+    }
+
+    private void name(Identity voter) {
+        sponsor = voter;
+        pledges.make(group, new Pledge(ended, term, end, voter.node(), hasGivenUp));
+        send();
+    }
+
+    /** With no sponsor yet, it has to guess one. */
+    void giveUp() {
+        hasGivenUp = true;
+        if (sponsor == null && isAnyoneSilent()) name(vouching.lastHeardOf(unanswered));
+    }
+
+    /** A voter whose removal is not known to be committed gets no farewell, but a recovery would wait for it. */
+    private boolean isAnyoneSilent() {
+        boolean isDropping = !end.configuration()
+                .voters()
+                .containsAll(log.committed().configuration().voters());
+        return !stopped.containsAll(unanswered) || (isDropping && !unanswered.isEmpty());
     }
 
     /** Whether its successor would find all that it has told of, and have a majority with those that know, if any more can be told. */
@@ -79,7 +106,9 @@ final class FarewellSender {
         int told = end.configuration().voters().size() - unanswered.size();
         boolean isSponsored = sponsor != null && !unanswered.contains(sponsor);
         return log.isDurable()
-                && (stopped.containsAll(unanswered)
+                && pledges.areDurable()
+                && (hasGivenUp
+                        || !isAnyoneSilent()
                         || (isSponsored && told >= end.configuration().majority()));
     }
 }

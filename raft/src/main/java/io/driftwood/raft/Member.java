@@ -144,7 +144,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** R1: an identity that has acknowledged a log keeps it, so this one ends. */
     private void setAsideAsDamaged(String why) {
         newIncarnation("its copy is damaged");
-        shared.vouching().lostCopy();
+        shared.vouching().forgetEarlierSelves();
         log.remember(log.committed());
         applier.close();
         log.setAsideAsLost(why, identity().incarnation());
@@ -335,6 +335,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             become(new Leader(shared, peer, agreed));
         } else if (context.clock().isTick() && (matters() || !isRecovering())) {
             spell.tick();
+            if (spell.leaderNode() == 0 && spell.ageNs() > context.clock().electionNs()) shared.pledgeIfStranded(this);
         } else if (!matters()
                 && spell.ageNs() > IDLE_ELECTIONS * context.settings().electionNs()) {
             removed = true;

@@ -3,15 +3,19 @@ package io.driftwood.raft;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.FarewellAckMessage;
 import io.driftwood.raft.message.FarewellMessage;
 import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.Pledge;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RecoveryReportMessage;
 import io.driftwood.raft.message.TestifiedReportMessage;
+import io.driftwood.raft.message.Testimony;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.raft.recovery.Vouching;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,10 +75,42 @@ final class MemberContext {
         if (!avoidsLeading) sender.send(header.from(), new FarewellAckMessage(farewell.isToSponsor()));
     }
 
+    /**
+     * R11. Partners have stopped, the rest are too few, and some of those have been silent for the grace period. What this
+     * member remembers would not outlast a crash, so it counts on the stopped ones from now on, and says so on its disk.
+     */
+    void pledgeIfStranded(FullRestartRecovery.Seeker member) {
+        if (context.outwaited().isEmpty() || !isVoter()) return;
+        LogPosition end = log.positionAt(log.lastIndex());
+        List<Identity> voters = log.committed().configuration().voters();
+        List<Identity> partners = voters.stream()
+                .filter(voter -> !voter.equals(identity()))
+                .filter(voter ->
+                        vouching.hasFarewellOf(voter) || !context.outwaited().contains(voter.node()))
+                .toList();
+        long running = 1
+                + partners.stream()
+                        .filter(voter -> !vouching.hasFarewellOf(voter))
+                        .count();
+        int majority = log.committed().configuration().majority();
+        boolean isStranded = partners.size() + 1 < voters.size() && running < majority;
+        boolean wouldCount = !partners.isEmpty()
+                && partners.size() + 1 >= majority
+                && log.term() == Terms.of(end.epoch(), end.term());
+        if (!isStranded || !wouldCount) return;
+        var pledge = new Pledge(
+                identity(), log.term(), end, vouching.lastHeardOf(partners).node(), true);
+        member.newIncarnation("it waits for the members that have stopped, and no longer for those that are silent");
+        vouching.forgetEarlierSelves();
+        context.pledges().make(group, pledge);
+    }
+
+    private Testimony testimony() {
+        return vouching.testimony(context.pledges().of(group));
+    }
+
     void sendReport(Identity to, RecoveryReportMessage answer) {
-        sender.send(
-                to,
-                context.testifies().getAsBoolean() ? new TestifiedReportMessage(answer, vouching.testimony()) : answer);
+        sender.send(to, context.testifies().getAsBoolean() ? new TestifiedReportMessage(answer, testimony()) : answer);
     }
 
     FullRestartRecovery newRecovery(FullRestartRecovery.Seeker member) {
@@ -83,6 +119,7 @@ final class MemberContext {
                 log,
                 sender,
                 vouching,
+                this::testimony,
                 context.clock(),
                 () -> context.awaitsWitness().test(group));
     }

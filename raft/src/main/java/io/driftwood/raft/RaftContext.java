@@ -36,6 +36,8 @@ record RaftContext(
         Throttle catchUp,
         CheckpointPace checkpoints,
         Packer packer,
+        Pledges pledges,
+        Outwaited outwaited,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
         BooleanSupplier testifies,

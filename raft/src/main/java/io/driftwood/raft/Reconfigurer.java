@@ -143,6 +143,8 @@ final class Reconfigurer {
         }
         Progress suspended = nextSuspended(leader);
         if (suspended != null) return configuration.without(suspended.to().node());
+        Progress outwaited = nextOutwaited(leader);
+        if (outwaited != null) return configuration.without(outwaited.to().node());
         Progress surplus = surplus(leader, placed);
         if (surplus != null) return configuration.without(surplus.to().node());
         for (Progress progress : leader.followers()) {
@@ -168,6 +170,16 @@ final class Reconfigurer {
         if (suspended.isEmpty() || log.configuration().voters().size() <= 2) return null;
         Progress voter = progressOn(leader, suspended.getFirst());
         return voter != null && canDoWithout(leader, voter) ? voter : null;
+    }
+
+    /** R9, with no directory. A group of three has no zones to even out. The member is taken back when it answers. */
+    private @Nullable Progress nextOutwaited(Leader leader) {
+        if (context.outwaited().isEmpty() || log.configuration().voters().size() != 3) return null;
+        for (int node : context.outwaited().leftToLeaders()) {
+            Progress voter = progressOn(leader, node);
+            if (voter != null && voter.isVoter() && !voter.isAnswering() && canDoWithout(leader, voter)) return voter;
+        }
+        return null;
     }
 
     private List<Integer> suspendedVoters() {

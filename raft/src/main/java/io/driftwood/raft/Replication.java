@@ -100,6 +100,8 @@ public final class Replication {
                 new Throttle(clock, settings.copyBytesPerSecond()),
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Packer(),
+                new Pledges(storage),
+                new Outwaited(),
                 () -> marksFoundings,
                 () -> savesPackets,
                 () -> saysFarewell,
@@ -146,6 +148,7 @@ public final class Replication {
         GroupPlacement placement = placements.get(member.id());
         member.log().delete(placement != null && placement.nodes().isEmpty());
         byGroup.remove(member.id());
+        context.pledges().forget(member.id());
         members.remove(member);
     }
 
@@ -265,6 +268,7 @@ public final class Replication {
             if (theirs.epoch() > (known == null ? 0 : known.epoch())) place(group, theirs);
         }
         Member member = byGroup.get(group);
+        if (member != null) member.vouching().heardFrom(header.from().node());
         if (member != null) return member.isRemoved() ? null : member;
         GroupPlacement placement = placements.get(group);
         boolean isAbandoned = placement != null && placement.nodes().isEmpty();
@@ -403,10 +407,20 @@ public final class Replication {
         context.clock().look();
         if (saysFarewell && farewells == null) {
             farewells = new TreeMap<>();
-            for (Member member : members) farewells.put(member.id(), new FarewellSender(member, context.sender()));
+            for (Member member : members) farewells.put(member.id(), new FarewellSender(member, context));
         }
         if (farewells == null || farewells.values().stream().allMatch(FarewellSender::isDone)) done.run();
         else context.loop().schedule(context.settings().heartbeatNs() / 8, () -> sayFarewell(done));
+    }
+
+    /** R11. Has the members whose farewells are still unanswered make their pledges, and wait for nothing but the disk. */
+    public void giveUpOnAnswers() {
+        if (farewells != null) farewells.values().forEach(FarewellSender::giveUp);
+    }
+
+    /** R9, R11. Says which nodes have been silent for the grace period, and whether a coordinator is there to suspend their members. */
+    public void outwaited(List<Integer> nodes, boolean hasCoordinator) {
+        context.outwaited().set(nodes, hasCoordinator);
     }
 
     /** K2. Has the member here write a checkpoint at its group's next cut, in place of any that was expected before. Null if there is no member. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** R10. The cluster's history fails any test in which a confirmed write is lost, or a read is stale. */
+/** R10 and R11. The cluster's history fails any test in which a confirmed write is lost, or a read is stale. */
 class FarewellTest {
     private static Cluster group(long seed, int members) {
         Cluster cluster = new Cluster(seed, members, members, ReplicationSettings.SMALL);
@@ -176,6 +176,124 @@ class FarewellTest {
         cluster.run(1500);
         cluster.node(3).start();
         assertWaits(cluster);
+    }
+
+    /** R11. Node 3 is cut off, and the other two stop in turn, so that each pledges itself to the other. */
+    private static Cluster pledgedPair() {
+        Cluster cluster = group(1, 3);
+        cluster.writing = false;
+        cluster.run(300);
+        leaveOut(cluster, 3);
+        stop(cluster, 1);
+        stop(cluster, 2);
+        return cluster;
+    }
+
+    @Test
+    void twoThatStoppedBesideASilentThirdGoOnByTheirPledges() {
+        Cluster cluster = pledgedPair();
+        cluster.node(1).start();
+        cluster.node(2).start();
+        cluster.writing = true;
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void aPledgeCountsOnlyBesideItsSponsor() {
+        Cluster cluster = pledgedPair();
+        leaveOut(cluster);
+        cluster.node(2).start();
+        assertWaits(cluster);
+    }
+
+    @Test
+    void aPledgeDoesNotCountOnceItsSponsorHasVoted() {
+        Cluster cluster = pledgedPair();
+        MemoryDisk snapshot = cluster.node(1).copyOfDisk();
+        cluster.node(2).start();
+        cluster.node(3).crash();
+        cluster.node(3).start();
+        cluster.run(100);
+        long term = cluster.node(2).member().term();
+        long lastIndex = cluster.node(2).member().log().lastIndex();
+        // Node 1 hears of node 3 first, so all three recover. Node 2 hears nothing of what came of its vote.
+        leaveOut(cluster, 2);
+        cluster.node(1).start();
+        cluster.run(500);
+        cluster.node(2).diskDelayNs = 5_000_000;
+        leaveOut(cluster);
+        cluster.await("vote", () -> cluster.node(2).member().term() > term);
+        cluster.cuts.addAll(List.of(List.of(1, 2), List.of(3, 2)));
+        cluster.writing = true;
+        cluster.awaitWrite();
+        assertEquals(lastIndex, cluster.node(2).member().log().lastIndex());
+
+        cluster.node(1).crash();
+        leaveOut(cluster, 3);
+        cluster.node(1).restartWith(snapshot);
+        assertWaits(cluster);
+    }
+
+    @Test
+    void aRunningMemberThatHasPledgedItselfGoesOnWithNobodyElse() {
+        Cluster cluster = group(1, 3);
+        leaveOut(cluster, 3);
+        stop(cluster, 1);
+        cluster.node(2).deliver(replication -> replication.outwaited(List.of(3), false));
+        cluster.run(1000);
+        MemoryDisk snapshot = cluster.node(2).copyOfDisk();
+        leaveOut(cluster);
+        assertWaits(cluster);
+
+        leaveOut(cluster, 3);
+        cluster.node(2).restartWith(snapshot);
+        cluster.node(1).start();
+        cluster.awaitWrite();
+    }
+
+    /** Members stop or outwait others behind random cuts, and one snapshot then meets two bare majorities in turn. */
+    @Slow
+    @Test
+    void pledgesAndASnapshotLoseNothing() {
+        int wentOn = 0;
+        for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
+            int members = seed % 2 == 0 ? 3 : 5;
+            Cluster cluster = group(seed, members);
+            for (int node : shuffled(cluster)) {
+                List<Integer> silent = shuffled(cluster).subList(0, members / 2);
+                if (cluster.random.nextBoolean()) leaveOutAll(cluster, silent);
+                if (cluster.random.nextInt(4) > 0) cluster.node(node).stop();
+                else cluster.node(node).deliver(replication -> replication.outwaited(silent, false));
+                cluster.run(cluster.random.nextInt(1500));
+            }
+            List<Integer> order = shuffled(cluster);
+            TestNode restored = cluster.node(order.getLast());
+            MemoryDisk snapshot = restored.copyOfDisk();
+            for (int side = 0; side < members - 1; side += members / 2) {
+                leaveOutAll(cluster, order.subList(side, side + members / 2));
+                restored.restartWith(snapshot);
+                for (int node : order) cluster.node(node).start();
+                cluster.run(3000);
+                if (cluster.leader() != null) wentOn++;
+            }
+            heal(cluster);
+        }
+        assertTrue(wentOn > 0, "no bare majority went on");
+    }
+
+    private static void leaveOutAll(Cluster cluster, List<Integer> nodes) {
+        cluster.cuts.clear();
+        nodes.forEach(cluster::isolate);
+    }
+
+    private static List<Integer> shuffled(Cluster cluster) {
+        int members = cluster.nodes.size();
+        return cluster.random
+                .ints(1, members + 1)
+                .distinct()
+                .limit(members)
+                .boxed()
+                .toList();
     }
 
     /** Bare majorities come and go, members stop and crash, and one disk keeps going back to snapshots of its stopped node. */

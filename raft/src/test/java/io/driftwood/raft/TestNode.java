@@ -204,6 +204,8 @@ final class TestNode {
         boolean[] isHeard = {process == null};
         deliver(replication -> replication.sayFarewell(() -> isHeard[0] = true));
         cluster.runUntil(1000, () -> isHeard[0]);
+        if (!isHeard[0]) deliver(Replication::giveUpOnAnswers);
+        cluster.runUntil(1000, () -> isHeard[0]);
         kill();
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,7 @@ public final class FullRestartRecovery {
     private final Seeker member;
     private final MemberSender sender;
     private final Vouching vouching;
+    private final Supplier<Testimony> testimony;
     private final TurnClock clock;
     private final BooleanSupplier awaitsWitness;
     private final int self;
@@ -108,6 +110,7 @@ public final class FullRestartRecovery {
             RaftLog log,
             MemberSender sender,
             Vouching vouching,
+            Supplier<Testimony> testimony,
             TurnClock clock,
             BooleanSupplier awaitsWitness) {
         this.awaitsWitness = awaitsWitness;
@@ -115,6 +118,7 @@ public final class FullRestartRecovery {
         this.log = log;
         this.sender = sender;
         this.vouching = vouching;
+        this.testimony = testimony;
         this.clock = clock;
         self = sender.identity().node();
         startedNs = clock.nowNs();
@@ -201,7 +205,7 @@ public final class FullRestartRecovery {
     private void judge() {
         RecoveryReport own = member.report();
         reports.put(self, own);
-        testimonies.put(self, vouching.testimony());
+        testimonies.put(self, testimony.get());
         decision = null;
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());

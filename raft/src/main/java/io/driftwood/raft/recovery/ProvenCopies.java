@@ -2,9 +2,13 @@ package io.driftwood.raft.recovery;
 
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Terms;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.message.Pledge;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.Testimony;
 import io.driftwood.raft.message.Testimony.Voucher;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +23,15 @@ import java.util.stream.Stream;
  *   <li>One that has restarted is proved if the named identity said farewell, and every node that has stayed vouches for
  *       its successor. The sponsor must be among those. Otherwise two members that are cut off from each other could
  *       each go on with a successor, of which the second is on a snapshot.
+ *   <li>R11. It is also proved if the named identity left a pledge, its sponsor is proved too, and nobody is in a later term
+ *       than the best log's. A recovery since then would have raised the terms of both, and only one disk may be old.
  * </ol>
  *
  * @param testimonies by node, each from the identity that made that node's report
  * @param configurations as in {@link LostCopies}
  */
 record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> configurations) {
-    List<Integer> among(Collection<RecoveryReport> reports) {
+    List<Integer> among(Collection<RecoveryReport> reports, LogPosition best) {
         List<Integer> whole = reports.stream()
                 .filter(RecoveryReport::isWhole)
                 .map(RecoveryReport::node)
@@ -33,9 +39,37 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
         List<Integer> stayed = whole.stream()
                 .filter(node -> namesOnly(node, of(node).selves()::contains))
                 .toList();
-        return whole.stream()
-                .filter(node -> stayed.contains(node) || isVouchedFor(node, stayed))
+        List<Integer> vouched = whole.stream()
+                .filter(node -> !stayed.contains(node) && isVouchedFor(node, stayed))
                 .toList();
+        List<Pledge> pledges = pledges(reports, best);
+        // Each round drops the pledges whose sponsors fell in the one before.
+        for (int round = pledges.size(); round > 0; round--) pledges = sponsored(pledges, stayed, vouched);
+        return Stream.of(stayed, vouched, nodes(pledges)).flatMap(List::stream).toList();
+    }
+
+    private List<Pledge> pledges(Collection<RecoveryReport> reports, LogPosition best) {
+        if (reports.stream().anyMatch(report -> report.term() > Terms.of(best.epoch(), best.term()))) return List.of();
+        List<Pledge> kept = new ArrayList<>();
+        for (RecoveryReport report : reports) {
+            Pledge pledge = of(report.node()).pledge();
+            if (pledge == null || !report.isWhole() || !namesOnly(report.node(), pledge.former()::equals)) continue;
+            if (!pledge.end().isAfter(report.end()) && pledge.term() <= report.term()) kept.add(pledge);
+        }
+        return kept;
+    }
+
+    /** A sponsor that answered, has stayed and does not vouch has let the farewell lapse. */
+    private static List<Pledge> sponsored(List<Pledge> pledges, List<Integer> stayed, List<Integer> vouched) {
+        return pledges.stream()
+                .filter(pledge -> nodes(pledges).contains(pledge.sponsor())
+                        || vouched.contains(pledge.sponsor())
+                        || (pledge.isUnanswered() && stayed.contains(pledge.sponsor())))
+                .toList();
+    }
+
+    private static List<Integer> nodes(List<Pledge> pledges) {
+        return pledges.stream().map(pledge -> pledge.former().node()).toList();
     }
 
     private boolean isVouchedFor(int node, List<Integer> stayed) {

@@ -94,7 +94,8 @@ public record RecoveryDecision(
             String obstacle = obstacle(lost);
             if ((silent.isEmpty() && obstacle.isEmpty()) || canElect(reports, epoch))
                 return new RecoveryDecision(best, needed, silent, obstacle, Outlook.NEEDS_NOTHING);
-            List<Integer> proven = new ProvenCopies(testimonies, lost.configurations()).among(reports.values());
+            List<Integer> proven =
+                    new ProvenCopies(testimonies, lost.configurations()).among(reports.values(), best.end());
             String doubt = doubt(lost, proven);
             if (!doubt.isEmpty()) return new RecoveryDecision(best, needed, silent, obstacle, Outlook.mayLose(doubt));
             String unknown = unknownPlacement();

@@ -4,14 +4,19 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.message.FarewellMessage;
+import io.driftwood.raft.message.Pledge;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.Testimony;
 import io.driftwood.raft.message.Testimony.Voucher;
 import io.driftwood.raft.pacing.TurnClock;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** R10. What one member remembers for its {@link Testimony}. None of it is saved, since a disk may be old. */
 public final class Vouching {
@@ -32,6 +37,8 @@ public final class Vouching {
     /** The last identity of each node to have said farewell. It proves nothing, and so need not lapse. */
     private final TreeMap<Integer, Identity> ended = new TreeMap<>();
 
+    private final Long2LongHashMap heardNs = new Long2LongHashMap(Long.MIN_VALUE);
+
     private long votedTerm;
     private long ledNs;
 
@@ -45,8 +52,8 @@ public final class Vouching {
         selves.add(next);
     }
 
-    /** The present identity lacks what the earlier ones acknowledged. */
-    public void lostCopy() {
+    /** It counts as restarted from now on, since it has lost its copy or made a pledge. */
+    public void forgetEarlierSelves() {
         while (selves.size() > 1) selves.removeFirst();
     }
 
@@ -65,6 +72,21 @@ public final class Vouching {
         Farewell known = farewells.get(former.node());
         if (known != null && known.from.equals(former))
             farewells.put(former.node(), new Farewell(former, known.term, known.end, true, known.ledAtNs));
+    }
+
+    public void heardFrom(int node) {
+        heardNs.put(node, clock.nowNs());
+    }
+
+    /** R11. The likeliest of them to be there for a recovery. Any choice is safe. */
+    public Identity lastHeardOf(List<Identity> members) {
+        return Collections.max(members, Comparator.comparingLong(member -> heardNs.get(member.node())));
+    }
+
+    /** Whether that identity has said a farewell that has not lapsed. */
+    public boolean hasFarewellOf(Identity member) {
+        Farewell known = farewells.get(member.node());
+        return known != null && known.from.equals(member);
     }
 
     public List<Identity> ended() {
@@ -105,7 +127,7 @@ public final class Vouching {
         return votedTerm > Terms.of(farewell.end.epoch(), farewell.end.term());
     }
 
-    public Testimony testimony() {
-        return new Testimony(List.copyOf(selves), List.copyOf(vouchers.values()));
+    public Testimony testimony(@Nullable Pledge pledge) {
+        return new Testimony(List.copyOf(selves), List.copyOf(vouchers.values()), pledge);
     }
 }

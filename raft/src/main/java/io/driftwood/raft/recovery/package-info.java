@@ -10,7 +10,7 @@
  *       are a majority of some possible configuration, they may have committed an entry by themselves, and it waits.
  *   <li>If they are not, it waits for an operator to excuse the silent nodes, and to vouch that no disk is old. The
  *       members check step 3 again at every report, so an excuse that comes late or is mistaken loses nothing.
- *       It needs no operator if the members themselves can prove, of a majority, that their disks are not old (R10).
+ *       It needs no operator if the members themselves can prove, of a majority, that their disks are not old (R10, R11).
  *   <li>If only one possible member is left, its log has every entry, but it needs a new partner, of which the member
  *       that is gone knows nothing. So the directory first logs a new epoch, with that member as its heir. From then on no log of
  *       an earlier epoch is good, unless the heir takes part and shows that the new one has not begun.

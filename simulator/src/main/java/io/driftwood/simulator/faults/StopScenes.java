@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * R10. One member of a shard is stopped gracefully while another is away. The shard must go on with whichever of the two
+ * R10, R11. One member of a shard is stopped gracefully while another is away. The shard must go on with whichever of the two
  * is back first, and with only one of its other members. Each scene begins in a cluster that is whole.
  */
 public final class StopScenes {
@@ -46,6 +46,7 @@ public final class StopScenes {
         // After the grace period the member is suspended (R9), and stands in for no other, stopped or crashed.
         boolean isBackInTime = cluster.tuning().directory().graceNs() > 10 * SECOND;
         if (isBackInTime && random.chance(50)) absentOneReturns(shard, stopped, away);
+        else if (random.chance(40)) bothReturn(shard, stopped, staying, away);
         else if (random.chance(50)) stoppedOneReturns(shard, stopped, away);
         else returnsTwice(stopped, away, staying);
         cluster.machines().forEach(Machine::start);
@@ -67,6 +68,25 @@ public final class StopScenes {
         if (!runUntil(() -> cluster.leaderOf(shard) != null))
             world.fail("a graceful restart waits for an absent node", "shard " + shard + cluster.describe());
         mend.run();
+    }
+
+    /** R11. The last member stops too, and the two go on by their pledges. Then one pledge is offered a second time. */
+    private void bothReturn(int shard, Machine first, Machine second, Machine away) {
+        Runnable mend = cutOff(away);
+        stop(first);
+        stop(second);
+        SimulatedDisk snapshot = second.disk().copy();
+        first.start();
+        second.start();
+        if (!runUntil(() -> cluster.leaderOf(shard) != null))
+            world.fail("two graceful restarts wait for an absent node", "shard " + shard + cluster.describe());
+        mend.run();
+        world.runFor(3 * SECOND);
+        runWithout(first, second);
+        second.crash(true);
+        second.replaceDisk(snapshot);
+        askedOperator.spoilt(second);
+        runWithout(away, second);
     }
 
     /** It meets each of the others alone, both times on the disk that it stopped with. */

@@ -123,12 +123,12 @@ public final class NodeProcess implements AutoCloseable {
         if (process != null) process.destroy();
     }
 
-    /** Asks it to stop, and kills it if it has not within ten seconds. */
+    /** Asks it to stop, and kills it if it has not within the 30 s that the manual allows. */
     public void stop() {
         Process victim = process;
         if (victim == null) return;
         victim.destroy();
-        victim.onExit().completeOnTimeout(victim, 10, TimeUnit.SECONDS).join();
+        victim.onExit().completeOnTimeout(victim, 30, TimeUnit.SECONDS).join();
         kill();
     }
 
