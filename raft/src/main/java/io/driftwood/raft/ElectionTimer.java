@@ -13,6 +13,9 @@ final class ElectionTimer {
     /** Enough to outwait a vote that is behind two syncs, each just short of the 5 s that count as hung. */
     private static final int MAX_DOUBLINGS = 6;
 
+    /** How many election timeouts a candidate waits, if nothing says that its election has failed. */
+    private static final int VOTE_ELECTIONS = 8;
+
     private final MemberContext member;
     private final RaftContext context;
     private final long electionNs;
@@ -21,6 +24,7 @@ final class ElectionTimer {
     private @Nullable Identity broken;
     private long brokenNs;
     private long campaignAtNs;
+    private long awaitsVotesUntilNs;
     private int campaigns;
     private int elections;
     private boolean goesFirst;
@@ -79,6 +83,16 @@ final class ElectionTimer {
         campaignIn(jittered(electionNs / 3 << Math.min(elections++, MAX_DOUBLINGS)));
     }
 
+    /** It is the candidate. A new term would throw away a vote that is only late, and get no quicker one. */
+    void stood() {
+        awaitsVotesUntilNs = context.nowNs() + VOTE_ELECTIONS * electionNs;
+    }
+
+    /** Someone has refused its vote, or wants the lead itself. */
+    void opposed() {
+        awaitsVotesUntilNs = 0;
+    }
+
     /** Its own election has succeeded, so the next need not be a long one. */
     void led() {
         elections = 0;
@@ -116,6 +130,7 @@ final class ElectionTimer {
     }
 
     private void campaignIn(long delayNs) {
+        awaitsVotesUntilNs = 0;
         boolean fit = member.isWillingToLead() && !member.applier().isLoading();
         campaignAtNs = context.nowNs() + delayNs + (fit ? 0 : 2 * electionNs);
     }
@@ -127,6 +142,6 @@ final class ElectionTimer {
     boolean isDue() {
         TurnClock clock = context.clock();
         if (leader != null && clock.reached(context.nowNs() - clock.silenceNs(heardNs) + electionNs)) giveUp();
-        return leader == null && clock.reached(campaignAtNs);
+        return leader == null && clock.reached(Math.max(campaignAtNs, awaitsVotesUntilNs));
     }
 }

@@ -41,6 +41,9 @@ final class Leader implements Role {
     /** Eight full entries are only 6 ms of a busy group's writes. So more may go, while they hold less than so many appends do. */
     private static final long MAX_APPENDS_IN_FLIGHT = 16;
 
+    /** How many election timeouts a follower may be silent, if nobody could be elected without this leader. */
+    private static final int IRREPLACEABLE_ELECTIONS = 5;
+
     private static final byte[] NOTHING = {};
 
     private final MemberContext member;
@@ -380,8 +383,20 @@ final class Leader implements Role {
         if (context.storage().durable() < termPosition && context.storage().trouble() == null) muteNs = context.nowNs();
         if (context.nowNs() - muteNs < 2 * settings.electionNs()) return true;
         int answering = 1;
-        for (Progress progress : followers) if (progress.isVoter() && progress.isAnswering()) answering++;
-        return answering >= log.configuration().majority();
+        int lately = 1;
+        int running = 0;
+        for (Progress progress : followers) {
+            if (!progress.isVoter()) continue;
+            if (progress.isAnswering()) answering++;
+            if (member.vouching().hasEnded(progress.to())) continue;
+            running++;
+            if (progress.successor() == null && progress.silenceNs() < IRREPLACEABLE_ELECTIONS * settings.electionNs())
+                lately++;
+        }
+        // If the rest are no majority, there is nobody to make way for, and an election would wait for the same
+        // follower.
+        int majority = log.configuration().majority();
+        return answering >= majority || (running < majority && lately >= majority);
     }
 
     /** Thesis 3.10: stops proposing, and asks a voter to campaign once it has the whole log. Reads go on meanwhile. */

@@ -45,6 +45,7 @@ final class RaftPeer implements Consensus.Output {
     private record Laggard(Identity voter, long term, long lastIndex, long askedNs) {}
 
     private @Nullable Laggard laggard;
+    private long stoodInTerm;
     private boolean grantedPreVote;
     private boolean leftEntriesOut;
     private long recentCommitIndex;
@@ -102,6 +103,7 @@ final class RaftPeer implements Consensus.Output {
             }
         }
         if (log.term() > termBefore && consensus.leader() == null) timer.electionBegan();
+        if (log.term() > termBefore && log.term() == stoodInTerm) timer.stood();
     }
 
     private void receiveAppend(RaftHeader header, Reader in) {
@@ -176,6 +178,13 @@ final class RaftPeer implements Consensus.Output {
     }
 
     private void receiveBallot(RaftHeader header, RaftMessageBody ballot) {
+        boolean opposes = switch (ballot) {
+            case PreVoteMessage _ -> header.term() > log.term();
+            case VoteMessage _ -> header.term() == log.term();
+            case VoteReplyMessage reply -> header.term() == log.term() && !reply.granted();
+            default -> false;
+        };
+        if (opposes) timer.opposed();
         if (timer.doubtsLeader()) consensus.expireLeaderStickiness();
         consensus.handleBallot(header, ballot);
     }
@@ -200,6 +209,7 @@ final class RaftPeer implements Consensus.Output {
 
     @Override
     public void ballot(Identity to, long term, RaftMessageBody body) {
+        if (body instanceof VoteMessage) stoodInTerm = term;
         if (body instanceof PreVoteReplyMessage reply) grantedPreVote = reply.granted();
         if (body instanceof VoteReplyMessage reply && reply.granted()) replies.grantVote(to, term);
         else sender.send(to, term, body);

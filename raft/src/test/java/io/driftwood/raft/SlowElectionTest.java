@@ -3,9 +3,12 @@ package io.driftwood.raft;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,5 +54,46 @@ class SlowElectionTest {
         // Slow, but not too slow.
         cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(120);
         cluster.await("the preferred node to lead", () -> cluster.leader() == cluster.node(1));
+    }
+
+    @Test
+    void aCandidateWaitsForAVoteThatIsOnlyLate() {
+        Cluster cluster = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
+        long term = cluster.node(2).member().term();
+        cluster.node(1).crash();
+        cluster.node(2).diskDelayNs = MILLISECONDS.toNanos(5);
+        cluster.node(3).diskDelayNs = MILLISECONDS.toNanos(5);
+        cluster.await(
+                "a candidate",
+                () -> cluster.node(2).member().term() > term
+                        && cluster.node(3).member().term() > term);
+        // Either may be the voter, whose vote is now on its way to its disk.
+        cluster.node(2).pause(true);
+        cluster.node(3).pause(true);
+        for (int node : List.of(2, 3, 2)) {
+            cluster.node(node).pause(false);
+            cluster.run(500);
+            cluster.node(node).pause(true);
+            if (cluster.node(node).member().isElected()) return;
+        }
+        fail("the vote came, but the candidate had given up");
+    }
+
+    @Test
+    void afterAFarewellTheLeaderOutwaitsAShortPauseOfItsLastFollower() {
+        Cluster cluster = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
+        long term = cluster.node(1).member().term();
+        cluster.node(3).stop();
+        cluster.run(5000);
+        cluster.node(2).pause(true);
+        cluster.run(1200);
+        cluster.node(2).pause(false);
+        cluster.run(1000);
+        cluster.awaitWrite();
+        assertEquals(term, cluster.node(1).member().term());
+
+        cluster.node(2).pause(true);
+        cluster.run(2000);
+        assertFalse(cluster.node(1).member().isElected());
     }
 }

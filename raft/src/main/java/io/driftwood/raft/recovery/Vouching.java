@@ -89,6 +89,10 @@ public final class Vouching {
         return known != null && known.from.equals(member);
     }
 
+    public boolean hasEnded(Identity member) {
+        return member.equals(ended.get(member.node()));
+    }
+
     public List<Identity> ended() {
         return List.copyOf(ended.values());
     }

@@ -117,7 +117,7 @@ public final class StopScenes {
         world.runFor(random.below(SECOND));
         machine.stop(() -> {});
         if (!runUntil(() -> machine.node() == null)) world.fail("a graceful stop never ends", machine.toString());
-        world.runFor(5 * cluster.tuning().replication().electionNs());
+        world.runFor(8 * cluster.tuning().replication().electionNs());
     }
 
     private boolean runUntil(BooleanSupplier goal) {
