@@ -1,6 +1,6 @@
 # moved-disk-beside-dead-node: a node whose data was moved waits for a node that is dead
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,12 @@
 
 **Cause.** `CopyGate` waits to hear from a majority of the directory's members, not counting its own node, but counting suspended ones. With three members that is both others. From reading, a directory of five with two members in a zone that is down waits in the same way.
 
-**Fix.** None yet. Leave suspended members out of `CopyGate.partners`. The test passed in a trial of that. It was not kept, since it weakens F5, which guards against lost writes: one node's word would open the gate, and that node may itself be on a snapshot. That needs an argument first.
+**Fix.** The gate also opens when a node that is a running voter of the directory has answered, and so have all the other voters of its configuration, but for the copy. A member is a voter only if a leader has added it since its process started (R4). So it is not a copy that was put back together with this one, which is what F5 is there to catch. The copy's logs are marked as old, as before, and each group still makes its own proof.
 
-**Tests.** `RestartBesideAFaultTest.andThoughTheDataWasMovedToAnotherDisk`, which is expected to fail. The one before it restarts on the same disk, and passes.
+An earlier trial left suspended members out of `CopyGate.partners`. It was not kept: one node's word would have opened the gate, though that node had just been started on a snapshot.
+
+If the other node restarts too before the copy has heard it, nobody can tell the two cases apart. The copy then waits, and says to remove `copied`.
+
+**Tests.** `RestartBesideAFaultTest.andThoughTheDataWasMovedToAnotherDisk` fails without the fix. `aCopyDoesNotGoOnByTheWordOfOneNodeThatHasRestartedToo` catches the planted bug `copy-trusts-a-restarted-node`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # restart-beside-cut-link: a restart beside a cut link leaves every group without a leader
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,11 @@
 
 **Cause.** Node 3's new identity can't vote, and the two old voters can't reach each other, since replication is never relayed (`NodeContext.linkTo`). From reading, only node 3 has all three reports, and `RecoveryDecision.canElect` takes two live identities for a possible election, so no recovery begins.
 
-**Fix.** None yet. Let replication take the detour that `status` already knows of, at least while a group has no leader or is short of voters.
+**Fix.** A member that is asked for a report by one that is no voter takes that one as its bridge. Until the bridge is a voter, the group's messages for a partner whose own link is silent go through it (R12). The two old voters then elect a leader as usual, and add the third.
+No rule of elections or recovery changes. Those already allow for messages that are lost, late, repeated or out of order, and a message names its sender itself.
 
-**Tests.** `RestartBesideAFaultTest.andThoughItIsNot`, which is expected to fail. The one before it mends the link, and passes.
+To use the router's relays was not tried. They are within a budget of packets that is made for small frames, and run on the main loop. To leave the bridge up for good would put every dead node's heartbeats on a third.
 
-**Cost.** None.
+**Tests.** `RestartBesideAFaultTest.andThoughItIsNot` fails without the fix. The simulator's scene `stop-beside-absence` has the same restart, and catches the planted bug `no-bridge`.
+
+**Cost.** One message in protocol 10, so the bug stays until an upgrade is finished. A link takes 2 s to count as silent.

@@ -1,13 +1,16 @@
 package io.driftwood.node;
 
+import io.driftwood.directory.NodeReport;
 import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.platform.Link;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +101,24 @@ final class CopyGate {
         heard.add(report.node().address());
         List<String> partners = partners();
         int needed = Math.min(partners.size(), map.directory().length / 2 + 1);
-        if (partners.stream().filter(heard::contains).count() >= needed) opened.run();
+        if (partners.stream().filter(heard::contains).count() >= needed || showsAllVotersHeard(report)) opened.run();
+    }
+
+    /**
+     * Members that the directory has dropped (R9) need not answer. Only a voter's word on that counts: it has kept running
+     * since a leader added it (R4), and so is not itself on a copy that has just been put back.
+     */
+    private boolean showsAllVotersHeard(NodeReport report) {
+        return report.members().stream()
+                .map(NodeReport.MemberReport::status)
+                .filter(member -> member.group() == Refs.DIRECTORY)
+                .filter(member ->
+                        member.role() == MemberStatus.Role.FOLLOWER || member.role() == MemberStatus.Role.LEADER)
+                .anyMatch(member -> member.voters().stream().allMatch(this::isSelfOrHeard));
+    }
+
+    private boolean isSelfOrHeard(int id) {
+        NodeEntry node = map.node(id);
+        return id == self.id() || (node != null && heard.contains(node.address()));
     }
 }

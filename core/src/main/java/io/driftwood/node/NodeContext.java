@@ -179,7 +179,7 @@ final class NodeContext {
         to.send(mapFrame);
     }
 
-    /** N1: replication is never relayed. */
+    /** N1: the router relays no replication. */
     @Nullable
     Link linkTo(int node) {
         String address = identity.isNone() ? bootstrap.addressOf(node) : routes.address(node);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Tries the direct link to each node that shares a group with this one. Two followers send each other nothing else, and
- * they need that link as soon as their leader stops, since replication takes no detour.
+ * they need that link as soon as their leader stops, since replication takes a detour only through a member that has restarted (R12).
  */
 final class PartnerLinks {
     private static final int SINCE_PROTOCOL = 10;
@@ -55,6 +55,8 @@ final class PartnerLinks {
         // A change of coordinator is no reason for a leader to drop a member that may only be behind a cut link.
         probesOutOfTouch = isInTouch ? 0 : probesOutOfTouch + 1;
         boolean hasCoordinator = probesOutOfTouch <= MAX_UNANSWERED;
+        List<Integer> silent = partners.stream().filter(this::isSilent).toList();
+        self.loops.tellMembersNews("silent links", members -> members.silentLinks(silent));
         List<Integer> outwaited = partners.stream().filter(this::isOutwaited).toList();
         self.loops.tellMembersNews("outwaited", members -> members.outwaited(outwaited, hasCoordinator));
     }

@@ -4,7 +4,6 @@ import static io.driftwood.node.TestCluster.MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ class RestartBesideAFaultTest {
     }
 
     @Test
-    @KnownBug("restart-beside-cut-link")
     void andThoughItIsNot() {
         cluster.cut("n1", "n2");
         restartLater("n3");
@@ -42,12 +40,22 @@ class RestartBesideAFaultTest {
     }
 
     @Test
-    @KnownBug("moved-disk-beside-dead-node")
     void andThoughTheDataWasMovedToAnotherDisk() {
         cluster.kill("n3");
         cluster.knownCopies.add("n2");
         restartLater("n2");
         assertAllAreLedSoon();
+    }
+
+    @Test
+    void aCopyDoesNotGoOnByTheWordOfOneNodeThatHasRestartedToo() {
+        cluster.kill("n3");
+        cluster.knownCopies.add("n2");
+        restartLater("n2");
+        cluster.kill("n1");
+        cluster.start("n1");
+        cluster.run(60_000 * MS);
+        assertEquals(List.of(), ledGroups());
     }
 
     private void restartLater(String node) {

@@ -7,6 +7,7 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.Bridges;
 import io.driftwood.raft.message.Excuse;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
@@ -149,6 +150,7 @@ public final class Replication {
         member.log().delete(placement != null && placement.nodes().isEmpty());
         byGroup.remove(member.id());
         context.pledges().forget(member.id());
+        context.sender().bridges().end(member.id());
         members.remove(member);
     }
 
@@ -246,18 +248,35 @@ public final class Replication {
             case RECOVERY_QUERY -> {
                 RecoveryQueryMessage query = RecoveryQueryMessage.read(body);
                 Member member = addressee(group, header, query.placement());
-                if (member != null) member.receiveQuery(header, query);
+                if (member == null) return;
+                if (!hasVoter(member, header.from())) context.sender().bridges().offer(group, header.from());
+                member.receiveQuery(header, query);
             }
             case RECOVERY_REPORT, TESTIFIED_REPORT -> {
                 TestifiedReportMessage report = TestifiedReportMessage.read(header, body);
                 Member member = addressee(group, header, report.answer().placement());
                 if (member != null) member.receiveReport(header, report);
             }
+            case FORWARD -> context.sender().forward(group, body);
             case EXCUSE -> excuseHere(group, header.to(), Excuse.read(body));
             default -> {
                 Member member = addressee(group, header, null);
                 if (member != null) member.receive(header, body);
             }
+        }
+    }
+
+    private static boolean hasVoter(Member member, Identity voter) {
+        return member.log().committed().configuration().voters().contains(voter);
+    }
+
+    /** R12. Says, every so often, which partners do not answer on their direct links. */
+    public void silentLinks(List<Integer> nodes) {
+        Bridges bridges = context.sender().bridges();
+        bridges.setSilent(nodes);
+        for (Member member : members) {
+            Identity bridge = bridges.of(member.id());
+            if (bridge != null && hasVoter(member, bridge)) bridges.end(member.id());
         }
     }
 

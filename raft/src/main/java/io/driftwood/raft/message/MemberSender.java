@@ -50,6 +50,6 @@ public final class MemberSender {
 
     /** Whether bulk for that member should wait. */
     public boolean isBusy(Identity to) {
-        return sender.isBusy(to.node());
+        return sender.isBusy(group, to.node());
     }
 }

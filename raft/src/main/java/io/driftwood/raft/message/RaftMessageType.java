@@ -30,7 +30,8 @@ public enum RaftMessageType implements Coded {
     NO_ROOM(19),
     FAREWELL(20),
     FAREWELL_ACK(21),
-    TESTIFIED_REPORT(22);
+    TESTIFIED_REPORT(22),
+    FORWARD(23);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 

@@ -3,6 +3,7 @@ package io.driftwood.raft.message;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ public final class RaftSender {
 
     private final IntFunction<@Nullable Link> links;
     private final Writer frame = new Writer(4096);
+    private final Bridges bridges = new Bridges();
     private int destination;
 
     public RaftSender(IntFunction<@Nullable Link> links) {
@@ -26,8 +28,13 @@ public final class RaftSender {
     }
 
     Writer begin(int group, Identity from, Identity to, long term, RaftMessageBody body) {
-        destination = to.node();
-        RaftHeader.write(frame.begin(MessageType.REPLICATION, group), body.type(), from, to.incarnation(), term);
+        destination = bridges.nextHop(group, to.node());
+        frame.begin(MessageType.REPLICATION, group);
+        if (destination != to.node()) {
+            RaftHeader.write(frame, RaftMessageType.FORWARD, from, 0, term);
+            new ForwardMessage(to.node()).write(frame);
+        }
+        RaftHeader.write(frame, body.type(), from, to.incarnation(), term);
         body.write(frame);
         return frame;
     }
@@ -37,7 +44,23 @@ public final class RaftSender {
         if (link != null) link.send(frame);
     }
 
-    boolean isBusy(int node) {
+    public Bridges bridges() {
+        return bridges;
+    }
+
+    /** R12. Takes the body of a {@link ForwardMessage}. It goes direct, or not at all. */
+    public void forward(int group, Reader body) {
+        destination = ForwardMessage.read(body).node();
+        if (isLinkBusy(destination)) return;
+        frame.begin(MessageType.REPLICATION, group).raw(body.array(), body.position(), body.remaining());
+        finish();
+    }
+
+    boolean isBusy(int group, int node) {
+        return isLinkBusy(bridges.nextHop(group, node));
+    }
+
+    private boolean isLinkBusy(int node) {
         Link link = links.apply(node);
         return link == null || link.queuedBytes() > BUSY_BYTES;
     }

@@ -46,6 +46,7 @@ public final class StopScenes {
         // After the grace period the member is suspended (R9), and stands in for no other, stopped or crashed.
         boolean isBackInTime = cluster.tuning().directory().graceNs() > 10 * SECOND;
         if (isBackInTime && random.chance(50)) absentOneReturns(shard, stopped, away);
+        else if (random.chance(20)) restartsBesideCutLink(shard, stopped, staying, away);
         else if (random.chance(40)) bothReturn(shard, stopped, staying, away);
         else if (random.chance(50)) stoppedOneReturns(shard, stopped, away);
         else returnsTwice(stopped, away, staying);
@@ -87,6 +88,19 @@ public final class StopScenes {
         second.replaceDisk(snapshot);
         askedOperator.spoilt(second);
         runWithout(away, second);
+    }
+
+    /** R12. The other two can elect a leader only through the member that has restarted. */
+    private void restartsBesideCutLink(int shard, Machine restarted, Machine one, Machine other) {
+        Runnable mend = net.cut(
+                (from, to) -> (from == one.host() && to == other.host()) || (from == other.host() && to == one.host()));
+        world.runFor(random.below(SECOND));
+        restarted.crash(true);
+        world.runFor(8 * cluster.tuning().replication().electionNs());
+        restarted.start();
+        if (!runUntil(() -> cluster.leaderOf(shard) != null))
+            world.fail("a restart waits for a cut link", "shard " + shard + cluster.describe());
+        mend.run();
     }
 
     /** It meets each of the others alone, both times on the disk that it stopped with. */
