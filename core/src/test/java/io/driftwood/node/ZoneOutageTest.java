@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -74,6 +75,7 @@ class ZoneOutageTest {
     private static void assertNoZoneHasAMajority(TestCluster cluster) {
         for (ServerNode node : cluster.nodes()) {
             for (MemberStatus member : node.members()) {
+                if (isRepairedInTwoZones(cluster, node.map(), member.group())) continue;
                 List<String> zones = member.voters().stream()
                         .map(voter -> Objects.requireNonNull(node.map().node(voter))
                                 .site()
@@ -83,6 +85,20 @@ class ZoneOutageTest {
                     assertTrue(2 * Collections.frequency(zones, zone) <= zones.size(), member::toString);
             }
         }
+    }
+
+    /** One of those must have a majority of three. {@link #whileItsRepairIsHeldOffNoZoneEverHasAMajority} has no such group. */
+    private static boolean isRepairedInTwoZones(TestCluster cluster, ClusterMap map, int id) {
+        return cluster.nowMs() * MS > cluster.settings.graceNs()
+                && map.groups()
+                                .filter(group -> group.id() == id)
+                                .flatMapToInt(group -> IntStream.of(group.nodes()))
+                                .mapToObj(node -> Objects.requireNonNull(map.node(node))
+                                        .site()
+                                        .zone())
+                                .distinct()
+                                .count()
+                        == 2;
     }
 
     private static boolean isEveryGroupLed(TestCluster cluster) {
@@ -137,21 +153,39 @@ class ZoneOutageTest {
         restartEachBesideADeadZone(seed, new VersionRange(VersionRange.FIRST, VersionRange.FIRST));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whileItsRepairIsHeldOffNoZoneEverHasAMajority(int seed) {
+        for (int newest : List.of(VersionRange.FIRST, Replication.FAREWELLS_SINCE)) {
+            try (TestCluster cluster = cluster(seed, new VersionRange(VersionRange.FIRST, newest))) {
+                List<String> before = placement(cluster);
+                assertTrue(cluster.command(AdminCommand.MAINTENANCE, "600000 zone z" + seed % 3)
+                        .ok());
+                restartEachBesideADeadZone(seed, cluster);
+                assertEquals(before, placement(cluster));
+            }
+        }
+    }
+
     private static void restartEachBesideADeadZone(int seed, VersionRange versions) {
         try (TestCluster cluster = cluster(seed, versions)) {
-            kill(cluster, zone(seed % 3));
-            cluster.run(seed % 2 * 3000L * MS);
-            for (int i = 0; i < NODES; i++) {
-                int n = (i + seed / 2) % NODES + 1;
-                if (n % 3 == seed % 3) continue;
-                stop(cluster, n);
-                cluster.run(cluster.random.nextLong(3000 * MS));
-                start(cluster, n);
-                awaitService(cluster);
-            }
+            restartEachBesideADeadZone(seed, cluster);
             start(cluster, zone(seed % 3));
             assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
             assertTrue(map(cluster).groups().allMatch(group -> group.suspended().length == 0));
+        }
+    }
+
+    private static void restartEachBesideADeadZone(int seed, TestCluster cluster) {
+        kill(cluster, zone(seed % 3));
+        cluster.run(seed % 2 * 3000L * MS);
+        for (int i = 0; i < NODES; i++) {
+            int n = (i + seed / 2) % NODES + 1;
+            if (n % 3 == seed % 3) continue;
+            stop(cluster, n);
+            cluster.run(cluster.random.nextLong(3000 * MS));
+            start(cluster, n);
+            awaitService(cluster);
         }
     }
 

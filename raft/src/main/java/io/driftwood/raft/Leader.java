@@ -393,10 +393,13 @@ final class Leader implements Role {
             if (progress.successor() == null && progress.silenceNs() < IRREPLACEABLE_ELECTIONS * settings.electionNs())
                 lately++;
         }
-        // If the rest are no majority, there is nobody to make way for, and an election would wait for the same
+        // If a farewell has left the rest no majority, there is nobody to make way for, and an election would wait for
+        // the same
         // follower.
         int majority = log.configuration().majority();
-        return answering >= majority || (running < majority && lately >= majority);
+        boolean isIrreplaceable =
+                running < majority && running + 1 < log.configuration().voters().size();
+        return (isIrreplaceable ? Math.max(answering, lately) : answering) >= majority;
     }
 
     /** Thesis 3.10: stops proposing, and asks a voter to campaign once it has the whole log. Reads go on meanwhile. */

@@ -181,7 +181,7 @@ final class RaftPeer implements Consensus.Output {
         boolean opposes = switch (ballot) {
             case PreVoteMessage _ -> header.term() > log.term();
             case VoteMessage _ -> header.term() == log.term();
-            case VoteReplyMessage reply -> header.term() == log.term() && !reply.granted();
+            case VoteReplyMessage reply -> !reply.granted();
             default -> false;
         };
         if (opposes) timer.opposed();
