@@ -73,7 +73,8 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
 - **A program's silences on either side of an outage of the directory now add up,** so it might expire though neither lasted a lease. This is from reading.
 - **`OffloadThread` starts lazily,** so a shortage of threads could end a node there. This is from reading.
-- **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading.
+- **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading. The copy must be held up on its way to a node that leads when it arrives. A fix needs each command to name the state that it was meant for, as `discard` does.
+- **MicroRaft logs what is thrown while it takes a ballot, and carries on.** From reading, that loses only a message: what our store and transport throw is thrown again by `Consensus.settle`, and a vote is sent only after it is recorded. To call its handlers directly would not reach the start of an election, which has a guard of its own.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.

@@ -11,6 +11,9 @@ with "shard 1 is out of reach", which was not so. With the default deadline it i
 
 **Fix.** None for the wait. Without it a program could be answered from the past, which is worse, and a shorter one would make that likelier. The refusal now says that the shard has restarted, and names the groups that have not answered.
 
+A later idea was that a shard which has been checked against the directory since its restart (F6) could spare the program the roll call. It was not built, since it is unsound. When every node goes back to a snapshot, the directory goes back with the shard, and the check passes. That is the very case that F8 is for, and only the program's memory of another group shows it.
+It would be sound if a member of the directory had kept running since before the program's last answer from any group. That takes a new field in two messages, and would not help after a power cut of the whole cluster, which the test makes. It is left to try.
+
 **Tests.** In `ProgramAsWitnessTest`, `itHoldsUpNoCallToARestartedShard` is expected to fail. `theRefusalMeanwhileNamesTheGroupThatIsAwaited` fails without the new words.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ Another wrong guess was that `/ready` came too early. 150 rolling restarts in vi
 
 **Fix.** A candidate waits up to 2.4 s for its votes, unless one is refused or another member asks to lead. A leader that knows from a farewell that nobody can be elected without it waits 1.5 s for its followers, in place of 0.6 s. Only timers change, and no safety rule rests on those.
 The longer wait was at first given to every leader of two voters. A coordinator then outlived its partner for long enough to suspend it, and `ZoneOutageTest` found a zone with a majority.
+Under the same load, calls then failed at none of 45 stops.
 A node that is starved for the whole of a call's deadline still fails that call.
 
 **Tests.** `SlowElectionTest.aCandidateWaitsForAVoteThatIsOnlyLate` and `afterAFarewellTheLeaderOutwaitsAShortPauseOfItsLastFollower` fail without the fix.

@@ -30,6 +30,7 @@ So it must wait in the first too. Each of these rules was tried against the pair
 | a member that has never restarted vouches | B is one, in both. A lease only says when the others could not yet have gone on, and a restart outlasts it. |
 | nodes note each other's starts or progress | That shows a disk which is old enough, but not a snapshot from after the latest note. It narrows the silent loss, and does not close it. |
 | commit without a member only once a third party has noted that it lags | Sound for shards, since A and B then both have every write unless the note exists. But each write would wait for the slowest of three disks, and each pause for the directory. A directory of three has no third party. |
+| a member leaves a [pledge](../pledges.md) on its disk | A power cut leaves none, and in both histories nobody has stopped. |
 | five voters | Sound, and so a directory of five goes on by itself. For shards it is two more copies of every object. |
 
 **Tests.** `ForgetfulWitnessTest.anOldDiskAndALostOneDoNotGoOnThoughEveryNodeAnswers` is the second history. `ReplicationTest.afterAPowerCutWithOneEmptyDiskItGoesOnByItself` and `BootstrapTest.andNeedNoOperatorForTheLostDisk` (29 of its 150 seeds) are the known bug.

@@ -25,6 +25,9 @@ public final class StopChecks {
     private static final int MAX_ANSWERS_PER_TICK = 64;
     private static final int MAX_GROUPS_NAMED = 8;
 
+    /** A report that comes so soon after a question may have been on its way from a node that had already died. */
+    private static final long REPORT_TRANSIT_NS = 20_000_000;
+
     private record Question(long askedNs, Runnable answer) {}
 
     private final DirectoryState state;
@@ -63,7 +66,7 @@ public final class StopChecks {
                 .max()
                 .orElse(0);
         for (int left = MAX_ANSWERS_PER_TICK; left > 0 && !waiting.isEmpty(); left--) {
-            if (clockNs.getAsLong() - waiting.element().askedNs <= stalestNs) return;
+            if (clockNs.getAsLong() - waiting.element().askedNs - REPORT_TRANSIT_NS <= stalestNs) return;
             waiting.remove().answer.run();
         }
     }
