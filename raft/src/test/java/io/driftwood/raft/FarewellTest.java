@@ -1,12 +1,14 @@
 package io.driftwood.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.recovery.Vouching;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,6 +198,20 @@ class FarewellTest {
         cluster.node(2).start();
         cluster.writing = true;
         cluster.awaitWrite();
+    }
+
+    @Test
+    @KnownBug("stop-beside-two-silences")
+    void aMemberThatStoppedUnheardGoesOnWithEitherPartner() {
+        for (int away : List.of(2, 3)) {
+            Cluster cluster = group(1, 3);
+            leaveOut(cluster, 2, 3);
+            stop(cluster, 1);
+            leaveOut(cluster, away);
+            cluster.node(1).start();
+            cluster.run(5000);
+            assertNotNull(cluster.leader());
+        }
     }
 
     @Test
