@@ -4,6 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.AsyncScope;
@@ -23,7 +24,10 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.Test;
 class RestoreOnMixedSizesTest {
     private static final int NODES = 6;
     private static final Tuning LARGE = Tuning.PRODUCTION.withMemory(3200 << 10);
+    private static final Tuning SMALL = LARGE.withMemory(430 << 10).withDisk(1290 << 10);
 
     private final World world = new World(null);
     private final SeededRandom random = new SeededRandom(1);
@@ -45,17 +50,36 @@ class RestoreOnMixedSizesTest {
 
     @Test
     void theClusterOpensIfTheFirstThreeAreAsLarge() {
-        assertOpensWith(LARGE);
+        assertOpensWith(LARGE, List.of());
+    }
+
+    @Test
+    void andIfTheyAreSmall() {
+        assertOpensWith(
+                SMALL,
+                Stream.of(SMALL, SMALL, SMALL, LARGE, LARGE, LARGE)
+                        .map(Tuning::memoryLimitBytes)
+                        .toList());
     }
 
     @Test
     @KnownBug("restore-on-mixed-sizes")
-    void andIfTheyAreSmall() {
-        assertOpensWith(LARGE.withMemory(430 << 10).withDisk(1290 << 10));
+    void evenIfThePlanWasNotToldSo() {
+        assertOpensWith(SMALL, List.of());
     }
 
-    private void assertOpensWith(Tuning firstThree) {
-        Remains restored = restoredDisks();
+    @Test
+    void noPlanIsMadeForNodesThatAreAllTooSmall() {
+        var refusal = assertThrows(
+                IllegalArgumentException.class,
+                () -> restoredDisks(Collections.nCopies(NODES, SMALL.memoryLimitBytes())));
+        assertTrue(
+                String.valueOf(refusal.getMessage()).contains("no three nodes have the memory left"),
+                refusal::getMessage);
+    }
+
+    private void assertOpensWith(Tuning firstThree, List<Long> sizes) {
+        Remains restored = restoredDisks(sizes);
         try (ShadowShards later = shadows.successor();
                 Cluster cluster = new Cluster(world, network(), random.split(), LARGE, later, NODES)) {
             cluster.beginOnGivenDisks();
@@ -78,7 +102,7 @@ class RestoreOnMixedSizesTest {
     }
 
     /** Of a backup of 2 MB, in three shards. */
-    private Remains restoredDisks() {
+    private Remains restoredDisks(List<Long> sizes) {
         SimulatedNetwork net = network();
         try (Cluster cluster = new Cluster(world, net, random.split(), LARGE, shadows, NODES)) {
             assertTrue(world.runUntil(cluster::isAtRest, 20 * SECOND));
@@ -96,7 +120,7 @@ class RestoreOnMixedSizesTest {
             assertTrue(world.runUntil(() -> world.counts().containsKey("backup: taken"), 60 * SECOND));
             backups.end();
             cluster.machines().forEach(Machine::destroy);
-            return requireNonNull(backups.restore());
+            return requireNonNull(backups.restore(sizes));
         }
     }
 
