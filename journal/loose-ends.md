@@ -16,7 +16,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **A backup of format 2 or 3 that mixes two stops** can still pass, if the older shards have had a forced recovery, or if the cycles tell nothing and no newer shard points to a slot that they had yet to use ([why](converting.md#directories-from-two-stops)).
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
   The outside check has no step for it, and stops there. Since [the log is written once](writing-once.md), a power cut can do that only to a batch that is copied: one within a single block, or on a disk whose syncs take over 5 ms.
-- **`StuckDisksTest` passes though a leader ignores `NO_ROOM`,** and its two tests of that did at `b22995f8` too. So they don't reach `Progress.lacksRoom`, which needs a test of its own.
+- **`StuckDisksTest` passes though a leader ignores `NO_ROOM`,** and its two tests of that did at `b22995f8` too. So they don't reach `Progress.lacksRoom`. `ShortOfRoomTest.aNodeWhoseDiskIsTooSmallReturnsOnceTheHeapIsEmptied` and `andIfAllOfItsStateIsStillInItsLog` do, and both fail if it is ignored.
 
 ## Since the new data path
 
@@ -26,7 +26,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
 - **The simulator seems to make no object with over 256 references.** That is how a bug that freed live objects passed its seeds, until it was found by reading (`68f4d004`).
 - **Frames that the queues between a node's loops drop** are not told to credit.
-- **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit.
+- **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit. On a second reading, the net figure is exact for objects that are locked whole, since a decision makes all its changes at once. Only insertions into one table can together need a larger cell than each did alone. Such a table is at most about 32 KiB, and nothing fails at the limit but new work, so this was left.
 - **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
 - **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no object. The limit is unchanged, so **any change of schedule can still fail that test.**
   A least rest between cycles for a shard that is full of live data was tried first, and was not enough for that seed. It was not kept, so such a shard still has cycles with no rest.
@@ -69,10 +69,9 @@ An independent check saw both steps on real nodes, though never the failure itse
 ## Seen while the bugs of `c0f53b60` were fixed
 
 - **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`, and **seed 266** ("the audit makes no progress", after a salvage) near `284f0825`. Later changes moved both schedules. Neither is traced.
-- **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumes. Why was not traced.
+- **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumed. The test was wrong, and is mended. The planner waits only half a second for more nodes, and a plan that is made for four or five never becomes two trios. Run alone, it gave none in six of the eight orders of arrival.
 - **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
 - **A program's silences on either side of an outage of the directory now add up,** so it might expire though neither lasted a lease. This is from reading.
-- **`OffloadThread` starts lazily,** so a shortage of threads could end a node there. This is from reading.
 - **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading. The copy must be held up on its way to a node that leads when it arrives. A fix needs each command to name the state that it was meant for, as `discard` does.
 - **MicroRaft logs what is thrown while it takes a ballot, and carries on.** From reading, that loses only a message: what our store and transport throw is thrown again by `Consensus.settle`, and a vote is sent only after it is recorded. To call its handlers directly would not reach the start of an election, which has a guard of its own.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.

@@ -13,6 +13,9 @@ import io.driftwood.wire.Refs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -69,13 +72,14 @@ class LossReportTest {
         }
     }
 
+    /** Nodes fall into trios only if they arrive together. Otherwise the two may share one, which leaves the first its majority. */
     private static ClusterStatus.Group apartFrom(int shard, ClusterStatus status) {
-        int[] nodes = status.shards().get(shard - 1).nodes();
-        return status.shards().stream()
-                .filter(other -> IntStream.of(other.nodes())
-                        .noneMatch(node -> IntStream.of(nodes).anyMatch(each -> each == node)))
-                .findFirst()
-                .orElseThrow();
+        List<Integer> nodes =
+                IntStream.of(status.shards().get(shard - 1).nodes()).boxed().toList();
+        return Collections.min(
+                status.shards(),
+                Comparator.comparingLong(other ->
+                        IntStream.of(other.nodes()).filter(nodes::contains).count()));
     }
 
     private static String join(Object[] words) {
