@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +35,11 @@ final class FilePool {
     /** Given back, but in quarantine. */
     private final List<String> withheld = new ArrayList<>();
 
+    private final List<String> existing = new ArrayList<>();
+
+    /** Other software's files, such as a rotated log, whose names only look like ours. */
+    private final List<String> strays = new ArrayList<>();
+
     private long nextNumber = 1;
     private boolean shedding;
 
@@ -44,7 +50,8 @@ final class FilePool {
         this.prefix = prefix;
         this.use = use;
         this.maxSpares = maxSpares;
-        existing().forEach(this::countPast);
+        for (String file : disk.list()) if (isNamedAsOurs(file)) (isStray(file) ? strays : existing).add(file);
+        existing.forEach(this::countPast);
     }
 
     private void countPast(String file) {
@@ -57,12 +64,20 @@ final class FilePool {
         disk.mark(file, use);
     }
 
-    /** The files of this kind on the disk. For recovery only. */
+    /** The files of this kind that were on the disk at the start. */
     List<String> existing() {
-        return disk.list().stream().filter(this::isOurs).toList();
+        return existing;
     }
 
-    private boolean isOurs(String file) {
+    /** Ours are of whole blocks, and begin with a stamp or with zeros. One fault may spoil either sign, but not both. */
+    private boolean isStray(String file) {
+        if (disk.bytes(file) % disk.blockBytes() == 0 || disk.bytes(file) < Integer.BYTES) return false;
+        ByteBuffer start = disk.allocate(disk.blockBytes());
+        disk.readNow(file, 0, start);
+        return start.getInt(0) != 0 && !FileFormat.startsWithMagic(start, 0);
+    }
+
+    private boolean isNamedAsOurs(String file) {
         int digits = file.length() - prefix.length();
         return file.startsWith(prefix)
                 && digits > 0
@@ -87,6 +102,7 @@ final class FilePool {
 
     private String take(@Nullable Spare spare) {
         if (spare != null) spares.remove(spare);
+        while (strays.contains(prefix + nextNumber)) nextNumber++;
         String file = spare == null ? prefix + nextNumber++ : spare.file;
         disk.mark(file, use);
         return file;

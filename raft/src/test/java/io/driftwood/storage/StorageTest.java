@@ -13,11 +13,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Bytes;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator module's {@code StorageCrashTest} covers crashes and failing disks. */
 class StorageTest {
@@ -34,6 +37,22 @@ class StorageTest {
         rig.settle();
         assertEquals(storage.position(), storage.durable());
         assertEquals(syncs + 1, storage.syncs());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-20270109", "log-3", "checkpoint-1", "log-99999999999999999"})
+    void anotherProgramsFileWithANameLikeOursIsLeftAlone(String name) {
+        byte[] text = "rotated at midnight\n".repeat(9).getBytes(StandardCharsets.UTF_8);
+        rig.append(1, 1);
+        Rig next = rig.restart(disk -> disk.files().put(name, text.clone()));
+        for (int round = 0; round < 3; round++) {
+            next.append(1, 50);
+            next.checkpoint(1, 3);
+        }
+        assertArrayEquals(text, next.disk.files().get(name));
+        Rig last = next.restart(_ -> {});
+        assertEquals(151, last.storage.group(1).lastIndex());
+        last.checkRecovered();
     }
 
     @Test

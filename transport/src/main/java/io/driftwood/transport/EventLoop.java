@@ -210,6 +210,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     public void start(Supplier<? extends Actor> actorFactory) {
         factory = actorFactory;
         try {
+            if (context.hello.role() == Link.Role.NODE) offloadThread.start();
             thread.start();
         } catch (OutOfMemoryError noThread) {
             thread = Thread.currentThread(); // only its own thread can free the selector

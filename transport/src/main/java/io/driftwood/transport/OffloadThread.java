@@ -1,5 +1,6 @@
 package io.driftwood.transport;
 
+import io.driftwood.wire.Invariants;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -14,14 +15,17 @@ final class OffloadThread {
     private @Nullable Thread thread;
     private volatile boolean closed;
 
-    /** On the loop. The thread starts when it is first needed. */
+    /** Not when it is first needed: by then the process may be short of threads. */
+    void start() {
+        thread = new Thread(this::run, "driftwood-aside");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** On the loop. */
     void submit(Runnable task) {
+        Invariants.check(thread != null, "only a node's loop offloads work");
         work.add(task);
-        if (thread == null) {
-            thread = new Thread(this::run, "driftwood-aside");
-            thread.setDaemon(true);
-            thread.start();
-        }
         LockSupport.unpark(thread);
     }
 

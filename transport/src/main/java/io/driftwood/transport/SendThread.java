@@ -42,6 +42,7 @@ final class SendThread {
         this.duplicator = duplicator;
         this.wakeLoop = wakeLoop;
         thread.setDaemon(true);
+        thread.start();
     }
 
     /** Null if this channel's writes can't be lent. */
@@ -72,7 +73,6 @@ final class SendThread {
     /** After the last of a turn's writes has been lent. */
     void wake() {
         if (lent.isEmpty()) return;
-        if (thread.getState() == Thread.State.NEW) thread.start();
         LockSupport.unpark(thread);
     }
 

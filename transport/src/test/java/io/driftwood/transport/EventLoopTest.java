@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -99,6 +100,15 @@ class EventLoopTest {
             frames.forEach(frame -> send(port, frame));
             for (byte[] frame : frames) assertArrayEquals(frame, replies.take());
         }
+    }
+
+    @Test
+    void aNodeThatHasStartedNeedsNoNewThreadToOffloadWork() throws Exception {
+        EventLoop node = echo(0);
+        Set<Thread> running = Thread.getAllStackTraces().keySet();
+        var worker = new CompletableFuture<Thread>();
+        node.execute(() -> node.offload(() -> worker.complete(Thread.currentThread()), () -> {}));
+        assertTrue(running.contains(worker.get()));
     }
 
     @Test

@@ -14,7 +14,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Keeps every other node, in this process or another, out of a data directory. */
+/**
+ * Keeps every other node, in this process or another, out of a data directory. It locks a file, which earlier releases and other machines
+ * on a network file system see too. It also locks the directory, since somebody may delete that file.
+ */
 public final class DirectoryLock implements Closeable {
     static final String FILE = "lock";
 
@@ -23,9 +26,11 @@ public final class DirectoryLock implements Closeable {
 
     private final Object key;
     private final FileChannel channel;
+    private final Flock whole;
     private boolean closed;
 
-    private DirectoryLock(Object key, FileChannel channel) {
+    private DirectoryLock(Object key, FileChannel channel, Flock whole) {
+        this.whole = whole;
         this.key = key;
         this.channel = channel;
     }
@@ -35,9 +40,13 @@ public final class DirectoryLock implements Closeable {
         Object key = Objects.requireNonNullElse(
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey(), directory.toRealPath());
         if (!HELD.add(key)) throw inUse(directory, "this process");
+        Flock whole = null;
         try {
-            return new DirectoryLock(key, lock(directory));
+            whole = Flock.tryTake(directory);
+            if (whole == null) throw inUse(directory, "another process");
+            return new DirectoryLock(key, lock(directory), whole);
         } catch (IOException | RuntimeException e) {
+            if (whole != null) whole.close();
             HELD.remove(key);
             throw e;
         }
@@ -59,7 +68,7 @@ public final class DirectoryLock implements Closeable {
     public synchronized void close() throws IOException {
         if (closed) return;
         closed = true;
-        try {
+        try (whole) {
             channel.close();
         } finally {
             HELD.remove(key);

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one queue's operations in order. Storage bounds how many it has waiting. The thread starts on first use. */
+/** Runs one queue's operations in order. Storage bounds how many it has waiting. */
 final class IoThread {
     private static final int MAX_SPARE_WRITES = 16;
 
@@ -70,7 +70,6 @@ final class IoThread {
 
     // The loop's.
     private final ArrayDeque<Write> spareWrites = new ArrayDeque<>();
-    private boolean started;
     private long writtenBytes;
     private long writes;
     private long writingNs;
@@ -80,6 +79,8 @@ final class IoThread {
         this.files = files;
         this.loop = loop;
         thread = Thread.ofPlatform().name(name).daemon().stackSize(256 << 10).unstarted(this::run);
+        // Not at its first use: by then the process may be short of threads.
+        thread.start();
     }
 
     void write(String file, long offset, ByteBuffer from, boolean sync, Disk.Completion completion) {
@@ -105,8 +106,6 @@ final class IoThread {
         task.file = file;
         task.completion = completion;
         tasks.add(task);
-        if (!started) thread.start();
-        started = true;
         LockSupport.unpark(thread);
     }
 

@@ -1,51 +1,40 @@
 package io.driftwood.server.disk;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.storage.StorageException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryLockTest {
-    private static final int REFUSED = 3;
+    static final class Rival {
+        private Rival() {}
+
+        public static void main(String[] arguments) throws IOException {
+            DirectoryLock.take(Path.of(arguments[0])).close();
+            System.out.println("taken");
+        }
+    }
 
     @Test
-    void aRefusedSecondOpeningKeepsOtherProcessesOut(@TempDir Path home) throws IOException {
-        Path data = home.resolve("data");
-        try (var _ = FileDisk.open(data, Runnable::run)) {
-            Path alias = Files.createSymbolicLink(home.resolve("alias"), data);
-            assertThrows(StorageException.class, () -> FileDisk.open(data, Runnable::run));
-            assertThrows(StorageException.class, () -> FileDisk.open(alias, Runnable::run));
-            assertEquals(REFUSED, openInAnotherProcess(data));
+    void anotherProcessIsKeptOutThoughTheLockFileHasBeenDeleted(@TempDir Path directory) throws Exception {
+        try (var _ = DirectoryLock.take(directory)) {
+            Files.delete(directory.resolve(DirectoryLock.FILE));
+            String said = rival(directory);
+            assertTrue(said.contains("is in use by a node in another process"), said);
         }
-        assertEquals(0, openInAnotherProcess(data));
+        assertTrue(rival(directory).contains("taken"));
     }
 
-    private static int openInAnotherProcess(Path data) throws IOException {
-        String java = ProcessHandle.current().info().command().orElseThrow();
-        return new ProcessBuilder(
-                        java, "-cp", System.getProperty("java.class.path"), Opener.class.getName(), data.toString())
+    private static String rival(Path directory) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process process = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), Rival.class.getName(), directory.toString())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start()
-                .onExit()
-                .join()
-                .exitValue();
-    }
-
-    static final class Opener {
-        private Opener() {}
-
-        static void main(String[] arguments) {
-            try {
-                FileDisk.open(Path.of(arguments[0]), Runnable::run).close();
-            } catch (StorageException e) {
-                System.exit(REFUSED);
-            }
-        }
+                .start();
+        return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
 }

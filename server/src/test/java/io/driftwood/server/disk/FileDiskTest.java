@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -169,6 +170,16 @@ class FileDiskTest implements Loop {
             disk.write(Disk.IoQueue.LOG, "taken", 0, disk.allocate(4096), true, failures::add);
             runUntil(() -> !failures.isEmpty(), () -> {});
             assertNotNull(failures.getFirst());
+        }
+    }
+
+    @Test
+    void aDiskThatIsOpenNeedsNoNewThread(@TempDir Path directory) {
+        var reader = new CompletableFuture<Thread>();
+        try (FileDisk disk = FileDisk.open(directory, _ -> reader.complete(Thread.currentThread()))) {
+            Set<Thread> running = Thread.getAllStackTraces().keySet();
+            disk.read("file", 0, disk.allocate(disk.blockBytes()), _ -> {});
+            assertTrue(running.contains(reader.join()));
         }
     }
 
