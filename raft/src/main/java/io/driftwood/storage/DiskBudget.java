@@ -119,6 +119,13 @@ public final class DiskBudget {
     private boolean isReviewed;
     private boolean isMeasuring;
     private boolean isFull;
+    private boolean hasSiblings;
+
+    /** From when the file system is found full until it has room again. See {@link MeteredDisk.Quota#isContested}. */
+    private boolean isContested;
+
+    /** The most that it has meant to leave free in that time. */
+    private long marginBytes;
 
     DiskBudget(Disk unmetered, Loop loop, StorageSettings wanted) {
         this.loop = loop;
@@ -132,6 +139,8 @@ public final class DiskBudget {
         segmentBytes = settings.segmentBytes();
         scaleSegments();
         reserveFile = new ReserveFile(disk, settings.pageBytes());
+        isContested = space.freeBytes() < slackBytes() / 4;
+        if (isContested) marginBytes = slackBytes() / 2; // Or each start would cost one.
         measuredNs = loop.nanoTime();
         hadRoomNs = measuredNs;
     }
@@ -199,6 +208,11 @@ public final class DiskBudget {
 
     private long allowedBytes() {
         return shareBytes + disk.bytes(Use.SET_ASIDE);
+    }
+
+    /** The node has other logs, whose reserves are of no use to this one. */
+    public void noteSiblings() {
+        hasSiblings = true;
     }
 
     /** Sets its part of the setting. Once anything has been written, only {@link #giveUp} may lower that. */
@@ -372,7 +386,7 @@ public final class DiskBudget {
     @Nullable
     String trouble() {
         if (!isFull) return null;
-        String limit = allowedBytes() <= availableBytes ? "its `disk` setting is used up" : "No space left on device";
+        String limit = allowedBytes() <= availableBytes ? "its `disk` setting is used up" : MeteredDisk.NO_SPACE;
         return limit + " (it keeps the rest of its " + (limitBytes() >> 20) + END_OF_TROUBLE;
     }
 
@@ -404,33 +418,74 @@ public final class DiskBudget {
 
     /** S9. Spare files hold room just as well, so under steady load the file is left alone. */
     private void adjustReserveFile(long grownBytes) {
-        long logBytes = disk.bytes(Use.LOG);
-        // A node that holds next to nothing has nothing to trim.
-        long wantedBytes = logBytes + stateBytes <= segmentBytes
-                ? 0
-                : reserveBytes + slackBytes() + MIN_LOG_SEGMENTS * segmentBytes;
-        long lackingBytes = wantedBytes - disk.bytes(Use.SPARE) - disk.bytes(Use.UNFINISHED);
+        long lackingBytes = wantedSpareBytes() - disk.bytes(Use.SPARE);
         long unusedBytes = limitBytes() - slackBytes() - usedBytes() - pendingLogBytes.getAsLong();
-        reserveFile.growBy(Math.min(lackingBytes, unusedBytes), grownBytes);
-        if (reserveFile.bytes() > 2 * (stateBytes + 2 * slackBytes())) reserveFile.shrinkBy(settings.pageBytes());
+        if (!isContested) reserveFile.growBy(Math.min(lackingBytes, unusedBytes), grownBytes);
+        long mostBytes = Math.max(2 * (stateBytes + 2 * slackBytes()), isContested ? guardedBytes() : 0);
+        if (reserveFile.bytes() > mostBytes) reserveFile.shrinkBy(settings.pageBytes());
+    }
+
+    private long wantedSpareBytes() {
+        long heldBytes = disk.bytes(Use.LOG) + stateBytes;
+        // One that holds next to nothing has nothing to trim. Beside others, it needs enough to go on with the smallest
+        // segments.
+        if (heldBytes <= segmentBytes)
+            return hasSiblings
+                    ? reserveBytes + heldBytes / 4 + (2 * SLACK_SEGMENTS + MIN_LOG_SEGMENTS) * settings.pageBytes()
+                    : 0;
+        return reserveBytes + slackBytes() + MIN_LOG_SEGMENTS * segmentBytes - disk.bytes(Use.UNFINISHED);
+    }
+
+    /**
+     * The spare room that it keeps while that is contested. It counts segments at their full size, or each loss would make them smaller, and
+     * more room seem needless. After a start, all of the log may have yet to become state.
+     */
+    private long guardedBytes() {
+        return reserveBytes + disk.bytes(Use.LOG) + (2 * SLACK_SEGMENTS + MIN_LOG_SEGMENTS) * settings.segmentBytes();
     }
 
     private void measure() {
         isMeasuring = true;
         // The answer comes after all that is in the bulk queue now, removals included.
-        long usedBytes = disk.usedBytes();
+        long usedBytes = disk.usedBytes() - reserveFile.holeBytes();
         disk.space((Disk.@Nullable Space space) -> {
             isMeasuring = false;
             measuredNs = loop.nanoTime();
             if (space == null) return;
             availableBytes = usedBytes + space.freeBytes();
             scaleSegments();
-            // A write that has failed is counted already, so its next try would not ask for room.
-            if (space.freeBytes() < slackBytes() / 4) removeSparesBeyond(availableBytes - slackBytes() / 2);
+            if (space.freeBytes() < slackBytes() / 4) {
+                isContested = true;
+                leaveMargin(slackBytes() / 2 - space.freeBytes());
+            } else if (space.freeBytes() > marginBytes + slackBytes()) {
+                isContested = false;
+                marginBytes = 0;
+                reserveFile.cutOffHoles();
+            }
         });
     }
 
+    /**
+     * A file system works badly with nothing free, and the node's other logs may need some. But whatever filled it may take that too,
+     * so after the first time the reserve is not touched for this.
+     */
+    private void leaveMargin(long bytes) {
+        long surplusBytes = disk.bytes(Use.SPARE) - reserveFile.holeBytes() - guardedBytes();
+        release(marginBytes == 0 ? bytes : Math.min(bytes, surplusBytes));
+        marginBytes = Math.max(marginBytes, bytes);
+    }
+
+    /** While room is contested, a spare that is removed passes to the reserve file. */
+    private void release(long bytes) {
+        while (reserveFile.bytes() - reserveFile.holeBytes() < bytes && removeSpare.getAsBoolean()) {}
+        reserveFile.release(bytes);
+    }
+
     private void removeSparesBeyond(long bytes) {
+        if (isContested) {
+            release(disk.usedBytes() - bytes);
+            return;
+        }
         if (disk.usedBytes() > bytes) reserveFile.shrinkBy(Math.max(disk.usedBytes() - bytes, segmentBytes));
         while (disk.usedBytes() > bytes && removeSpare.getAsBoolean()) {}
     }
@@ -440,6 +495,27 @@ public final class DiskBudget {
         @Override
         public void makeRoom(long bytes) {
             removeSparesBeyond(limitBytes() - slackBytes() / 2 - pendingLogBytes.getAsLong() - bytes);
+        }
+
+        @Override
+        public boolean isContested() {
+            return isContested;
+        }
+
+        @Override
+        public void release(long bytes) {
+            DiskBudget.this.release(bytes);
+        }
+
+        @Override
+        public void absorb(String file, long bytes, Disk.Completion completion) {
+            long lackingBytes = Math.max(0, guardedBytes() - reserveFile.bytes() + reserveFile.holeBytes());
+            reserveFile.absorb(file, bytes, isReviewed ? lackingBytes : disk.bytes(file), completion);
+        }
+
+        @Override
+        public void foundFull() {
+            isContested = true;
         }
 
         @Override

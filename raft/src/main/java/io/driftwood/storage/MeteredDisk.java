@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * that are under way outside the log (S11).
  */
 final class MeteredDisk implements Disk {
+    static final String NO_SPACE = "No space left on device";
+    private static final int MAX_OWED_BYTES = 4 << 20;
+
     enum Use {
         LOG,
         /** A checkpoint that is being written. */
@@ -31,6 +34,17 @@ final class MeteredDisk implements Disk {
         /** Starts removing spares, if a file can't grow by so much otherwise. */
         void makeRoom(long bytes);
 
+        /** Whether the file system is full, so that any block which comes free may be taken by something else. */
+        boolean isContested();
+
+        /** Starts freeing just so much, if there are spares. */
+        void release(long bytes);
+
+        /** As {@link MeteredDisk#free}, but the room passes to the reserve as far as that needs it. */
+        void absorb(String file, long bytes, Completion completion);
+
+        void foundFull();
+
         /** What the files should keep within. */
         long limitBytes();
 
@@ -41,6 +55,10 @@ final class MeteredDisk implements Disk {
     private static final class Entry {
         long bytes;
         long expectedBytes;
+
+        /** What to free for its next write, since the last found no room, and its growth has been counted already. */
+        long owedBytes;
+
         Use use = Use.KEPT;
 
         long promisedBytes() {
@@ -143,14 +161,19 @@ final class MeteredDisk implements Disk {
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
         Entry entry = entry(file);
         long growth = offset + from.limit() - entry.bytes;
-        if (growth > 0) {
-            // A spare could be cut to make room for itself, and would then grow by more than was counted.
+        // A spare could be cut to make room for itself, and would then grow by more than was counted.
+        long wantedBytes = entry.use == Use.SPARE ? 0 : Math.max(0, growth) + entry.owedBytes;
+        boolean isHandedOver = wantedBytes > 0 && quota.isContested();
+        if (isHandedOver) quota.release(wantedBytes);
+        if (growth > 0 && !isHandedOver) {
             if (entry.use != Use.SPARE) quota.makeRoom(growth);
             // Removals are in the bulk queue, so a write there comes after them anyway.
             if (queue == IoQueue.LOG && freeingBytes > 0 && usedBytes + freeingBytes + growth > quota.limitBytes()) {
                 waiting = () -> write(queue, file, offset, from, sync, completion);
                 return;
             }
+        }
+        if (growth > 0) {
             if (usedBytes + growth > quota.ceilingBytes(queue, entry.use)) {
                 // Zeros that are written ahead of need can be done without.
                 if (queue == IoQueue.LOG || entry.use == Use.UNFINISHED) refusals++;
@@ -159,11 +182,34 @@ final class MeteredDisk implements Disk {
             }
             resize(entry, entry.bytes + growth);
         }
-        disk.write(queue, file, offset, from, sync, counted(queue, completion));
+        Completion ended = counted(
+                queue, wantedBytes > 0 || quota.isContested() ? owing(entry, from.limit(), completion) : completion);
+        // A measurement is the way to wait for the bulk queue.
+        if (isHandedOver && queue != IoQueue.BULK && freeingBytes > 0)
+            space(_ -> disk.write(queue, file, offset, from, sync, ended));
+        else disk.write(queue, file, offset, from, sync, ended);
+    }
+
+    /** It doubles, since a file system may want room of its own as well. */
+    private Completion owing(Entry entry, int writtenBytes, Completion completion) {
+        return (@Nullable String failure) -> {
+            boolean isFull = failure != null && failure.contains(NO_SPACE);
+            entry.owedBytes = failure == null
+                    ? 0
+                    : Math.clamp(2 * entry.owedBytes, writtenBytes, Math.max(writtenBytes, MAX_OWED_BYTES));
+            if (isFull) quota.foundFull();
+            completion.completed(failure);
+        };
     }
 
     @Override
     public void shrink(String file, long bytes, Completion completion) {
+        if (quota.isContested()) quota.absorb(file, bytes, completion);
+        else free(file, bytes, completion);
+    }
+
+    /** Gives a file's room beyond a length back to the file system. */
+    void free(String file, long bytes, Completion completion) {
         Entry entry = entry(file);
         long freed = Math.max(0, entry.bytes - bytes);
         resize(entry, entry.bytes - freed);

@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import java.nio.ByteBuffer;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A file of zeros, which holds room that something else on the file system could otherwise take (S9). */
@@ -16,6 +17,10 @@ final class ReserveFile {
     private final MeteredDisk disk;
     private final int pageBytes;
     private @Nullable ByteBuffer zeros;
+
+    /** By offset, the lengths of the parts whose room something else took first. */
+    private final TreeMap<Long, Integer> holes = new TreeMap<>();
+
     private long urgentBytes;
     private boolean writing;
 
@@ -51,13 +56,56 @@ final class ReserveFile {
         });
     }
 
-    /** False if there was nothing to give up. */
-    boolean shrinkBy(long bytes) {
-        if (bytes() == 0 || bytes <= 0) return false;
-        disk.shrink(
-                FILE,
-                Math.max(0, bytes() - bytes) / pageBytes * pageBytes,
-                _ -> disk.mark(FILE, MeteredDisk.Use.SPARE));
-        return true;
+    /** In whole pages. */
+    void shrinkBy(long bytes) {
+        if (bytes > 0) cutTo(Math.max(0, bytes() - bytes) / pageBytes * pageBytes);
+    }
+
+    /** Frees no more than it must. */
+    void release(long bytes) {
+        long length = bytes() - bytes;
+        for (var hole : holes.descendingMap().entrySet())
+            if (hole.getKey() + hole.getValue() > length) length -= hole.getValue();
+        if (bytes > 0) cutTo(Math.max(0, length) & -disk.blockBytes());
+    }
+
+    private void cutTo(long length) {
+        if (length >= bytes()) return;
+        holes.tailMap(length).clear();
+        holes.replaceAll((offset, bytes) -> (int) Math.min(bytes, length - offset));
+        disk.free(FILE, length, _ -> disk.mark(FILE, MeteredDisk.Use.SPARE));
+    }
+
+    /** How much of its length holds no room. */
+    long holeBytes() {
+        return holes.values().stream().mapToLong(bytes -> bytes).sum();
+    }
+
+    /** For when there is room to grow again. */
+    void cutOffHoles() {
+        if (!holes.isEmpty()) cutTo(holes.firstKey());
+    }
+
+    /** Takes over up to so much of another file's room beyond a length, and frees the rest. Each page is written straight after it is freed, so no more is ever free. */
+    void absorb(String file, long keptBytes, long mostBytes, Disk.Completion completion) {
+        long length = Math.min(disk.bytes(file), keptBytes + Math.ceilDiv(mostBytes, pageBytes) * pageBytes);
+        while (true) {
+            int bytes = Math.clamp(length - keptBytes, 0, pageBytes);
+            length -= bytes;
+            boolean isLast = length <= keptBytes;
+            disk.free(file, isLast ? keptBytes : length, isLast ? completion : _ -> {});
+            append(bytes & -disk.blockBytes());
+            if (isLast) return;
+        }
+    }
+
+    private void append(int bytes) {
+        if (bytes == 0) return;
+        if (zeros == null) zeros = disk.allocate(pageBytes);
+        long offset = bytes() & -disk.blockBytes();
+        disk.mark(FILE, MeteredDisk.Use.SPARE);
+        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros.slice(0, bytes), false, (@Nullable String failure) -> {
+            if (failure != null && offset < bytes()) holes.put(offset, (int) Math.min(bytes, bytes() - offset));
+        });
     }
 }

@@ -152,13 +152,39 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("reserve-lost-to-other-writer")
     void evenIfItTakesWhateverComesFree() {
         assertWritesGoOn(true);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andIfOneOfANodesLogsHoldsNextToNothing(boolean keepsWriting) {
+        cluster.loops(List.of(LoopCounts.of(2)));
+        assertWritesGoOn(keepsWriting);
+    }
+
+    @Test
+    @KnownBug("reserve-lost-to-other-writer")
+    void orItsOnlyLogDoes() {
+        assertWritesGoOn(true, connectOnceAtRest().scope().async());
+    }
+
+    @Test
+    void aNodeRestartsOnADiskThatOtherSoftwareKeepsFull() {
+        load();
+        Machine machine = cluster.machines().getLast();
+        for (int step = 0; step < 2000; step++, world.runFor(10 * MS)) {
+            machine.disk().fill();
+            if (step == 500) restartLastWith(cluster.tuning());
+        }
+        assertReadyAfter(0, machine);
+    }
+
     private void assertWritesGoOn(boolean keepsWriting) {
-        AsyncScope heap = load().async();
+        assertWritesGoOn(keepsWriting, load().async());
+    }
+
+    private void assertWritesGoOn(boolean keepsWriting, AsyncScope heap) {
         Ref page = await(heap.allocate(Place.onShard(1), Draft.of().bytes(page())));
         for (int write = 0; write < 1000; write++) {
             if (write == 0 || keepsWriting)
