@@ -12,8 +12,8 @@
 
 A learner that recoveries do not wait for was the first idea. It would have changed R4, whereas this uses only steps that a returning node takes anyway.
 
-A node whose whole state was still in its log was once seen to stay out in the simulator, saying that its setting allowed its next segment no room. The test of that case passes.
+A second cause kept a node out, saying that its setting allowed its next segment no room. It was first put down to a state that was still in the log, but a test of that passed. A log that started above its setting could not grow at all, so one with no spare file could not write the records that would free its segments. Such a log may now grow by its slack.
 
-**Tests.** `ShortOfRoomTest.evenAfterTheGracePeriod` and `andIfAllOfItsStateIsStillInItsLog`.
+**Tests.** `ShortOfRoomTest.evenAfterTheGracePeriod`, `andIfAllOfItsStateIsStillInItsLog` and `andIfItHasSeveralLogs`.
 
 **Cost.** While it is a learner, a full restart of that shard waits for the node.

@@ -98,6 +98,8 @@ public final class DiskBudget {
     /** What the files took at the start. A node whose setting was lowered needs that room to get below it. */
     private long inheritedBytes;
 
+    private long inheritedSpareBytes;
+
     /** Its part of the {@code disk} setting, which is all of it unless the node has other logs. */
     private long shareBytes;
     /** How much more state a copy that was lately refused would have made, and when that was. */
@@ -181,6 +183,7 @@ public final class DiskBudget {
     /** @param remover starts removing one spare file, and says whether there was any */
     void takeSparesFrom(BooleanSupplier remover) {
         removeSpare = remover;
+        inheritedSpareBytes = disk.bytes(Use.SPARE);
     }
 
     /** @param bytes says how much the log has taken and not yet written */
@@ -529,7 +532,9 @@ public final class DiskBudget {
          */
         @Override
         public long ceilingBytes(Disk.IoQueue queue, Use use) {
-            long bytes = Math.max(allowedBytes(), inheritedBytes);
+            long bytes = allowedBytes();
+            // With no spare to make way, it could not write even the records that free its files.
+            if (inheritedBytes > bytes) bytes = inheritedBytes + Math.max(0, slackBytes() - inheritedSpareBytes);
             if (queue == Disk.IoQueue.LOG || use == Use.KEPT) return bytes;
             return bytes - pendingLogBytes.getAsLong() - slackBytes() / 8;
         }

@@ -53,6 +53,13 @@ class ShortOfRoomTest extends ThreeNodeCase {
         assertReturnsIfEmptiedAfter(45 * SECOND, allocate());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void andIfItHasSeveralLogs(int loops) {
+        cluster.loops(List.of(LoopCounts.of(loops)));
+        assertReturnsIfEmptiedAfter(45 * SECOND, load());
+    }
+
     private void assertReturnsIfEmptiedAfter(long waitNs, Scope data) {
         Machine small = restartLastWith(cluster.tuning().withDisk(2240 << 10));
         world.runFor(waitNs);
