@@ -1,6 +1,6 @@
 # detour-starves-lease: a program expires while its large writes crowd its detour
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,8 @@
 
 **Cause.** As in [detour-fails-bulk](detour-fails-bulk.md), the program keeps leaving a full relay for its dead link, and its renewals go there. They are not sent again at a change of route. `Relay` also holds them to the same 512 KiB as writes, and `TcpConnection` does not see that a `RELAY` frame holds one, so A4 does not protect them.
 
-**Fix.** None yet. Mend that bug, renew first at each change of route, and let renewals past the 512 KiB. The test passed in a trial that kept the detour and let renewals past. That bug's file says why it was not kept.
+**Fix.** That bug's fix keeps the detour. Renewals, `LEAVE` and their answers have a queue of their own in `RelayQueues`, and trickle onto a link even if it stays crowded. `TcpConnection` looks inside the envelope. Nothing is sent again at a change of route, since an unanswered renewal is repeated within 200 ms anyway. On real processes no renewal now takes over 0.61 s, as with no cut, and about 70 writes a second go on.
 
-**Tests.** `CrowdedRelayTest.evenOneThatWritesKeepFull`, which is expected to fail. The one before it has relays with room, and passes. They have only the routers, so they count the renewals that arrive.
+**Tests.** In `CrowdedRelayTest`: `evenOneThatWritesKeepFull`, `largeRequestsWaitForACrowdedLinkAndRenewalsPassThem` and `aRenewalIsKnownInsideItsEnvelope`.
 
-**Cost.** None.
+**Cost.** Programs' small frames may take 250 KB a second of a crowded link between nodes.

@@ -79,10 +79,7 @@ class RelayTest {
     @Test
     void aRelayStopsBeforeItsLinkIsTooFullForReplication() {
         cluster.queuedBetweenNodes = 600 << 10;
-        List<Reader> replies = asHostile(signed(MessageType.RENEW, hostile.program(), hostile.key()));
-        assertEquals(
-                List.of(MessageType.UNREACHABLE),
-                replies.stream().map(MessageType::read).toList());
+        inside(asHostile(write(1, 1, new Writer().bytes(new byte[8 << 10]))), MessageType.UNREACHABLE);
     }
 
     @Test

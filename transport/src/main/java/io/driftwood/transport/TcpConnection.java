@@ -8,6 +8,7 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RelayMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -163,7 +164,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     private void fromClient(SocketLink client, Reader frame) {
-        if (!context.reads.hasTimeForClientFrame() && !MessageType.goesFirst(frame.array()[frame.position()])) {
+        if (!context.reads.hasTimeForClientFrame() && !MessageType.goesFirst(RelayMessage.innermostType(frame))) {
             context.counters.framesDropped++;
             context.complain("dropped a frame from " + client + ": its frames are taking too long");
             return;

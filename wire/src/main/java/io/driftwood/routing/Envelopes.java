@@ -10,7 +10,7 @@ import io.driftwood.wire.message.RelayMessage;
 /** Who this process is, and the wrapping of its frames for a relay. */
 final class Envelopes {
     private static final int MAX_IDLE_BYTES = 128 << 10;
-    private static final int MAX_INNER_BYTES = Link.MAX_FRAME_BYTES - 1024;
+    static final int MAX_INNER_BYTES = Link.MAX_FRAME_BYTES - 1024;
 
     private final Writer out = new Writer();
     private final Writer small = new Writer();

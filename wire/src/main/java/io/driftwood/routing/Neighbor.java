@@ -51,6 +51,9 @@ final class Neighbor implements ForwardingLink {
     boolean isDestination;
     Party program = Party.NONE;
 
+    /** Kept by RelayQueues. */
+    long trickledUntilNs;
+
     private final Consumer<Neighbor> joinLine;
     private final Writer copy;
     private final RoundTrip roundTrip = RoundTrip.toMember();
@@ -79,6 +82,7 @@ final class Neighbor implements ForwardingLink {
         this.joinLine = joinLine;
         pingedNs = nowNs - PING_NS;
         usedNs = nowNs - IN_USE_NS;
+        trickledUntilNs = nowNs;
     }
 
     @Override

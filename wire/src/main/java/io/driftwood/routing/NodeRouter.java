@@ -7,6 +7,8 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeferredMessage;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
@@ -24,6 +26,7 @@ public final class NodeRouter extends Router {
     private static final int MAX_DETOURS_SHOWN = 16;
 
     private final FrameHandler handler;
+    private final RelayQueues queues;
     private final Relay relay;
     private final Deferrals deferrals;
     private final ReturnLinks returnLinks;
@@ -35,8 +38,9 @@ public final class NodeRouter extends Router {
     public NodeRouter(Loop loop, Network network, MemoryBudget memory, KeyCheck keys, FrameHandler handler) {
         super(loop, network, link -> {});
         this.handler = handler;
-        relay = new Relay(routes, envelopes, keys, memory);
-        returnLinks = new ReturnLinks(envelopes, relay);
+        queues = new RelayQueues(loop, envelopes, memory);
+        relay = new Relay(routes, envelopes, keys, queues);
+        returnLinks = new ReturnLinks(envelopes, queues);
         deferrals = new Deferrals(loop, routes, neighbors, envelopes);
         routes.deferBy(deferrals::take);
     }
@@ -96,8 +100,11 @@ public final class NodeRouter extends Router {
     }
 
     private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
-        if (relay.hasRoom(back, message.from(), 0))
-            envelopes.sendThrough(back, message.from(), message.loop(), new PongMessage(ping.link(), ping.sentNs(), 0));
+        Reader pong = Reader.of(new PongMessage(ping.link(), ping.sentNs(), 0)
+                .frame(new Writer(), Refs.DIRECTORY)
+                .toArray());
+        var envelope = new RelayMessage(envelopes.self(), message.from(), message.loop(), 0, pong);
+        queues.send(back, new Party(message.from(), message.loop()), envelope, pong);
         // A node has a link to its own address too, and after a stall may try a relay for it. That is no cut.
         if (!ping.isDetour() || message.from() == envelopes.self()) return;
         detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));

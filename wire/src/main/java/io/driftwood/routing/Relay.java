@@ -1,12 +1,11 @@
 package io.driftwood.routing;
 
 import io.driftwood.platform.Link;
-import io.driftwood.platform.MemoryBudget;
-import io.driftwood.platform.MemoryBudget.Account;
-import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
@@ -17,14 +16,10 @@ import java.util.Map;
 
 /** A node's passing on of others' frames. It uses only direct links, so a frame is relayed once at most. */
 final class Relay {
-    /** Replication holds back at twice this, so a program that could fill the link so far would starve it. */
-    private static final int MAX_QUEUED_BYTES = 512 << 10;
-
     private final RouteTable routes;
     private final Envelopes envelopes;
     private final KeyCheck keys;
-    /** It holds nothing: frames wait in the links' own queues, which count against this share. */
-    private final Account output;
+    private final RelayQueues queues;
 
     private final List<Neighbor> senders = new ArrayList<>();
     /** One for each connection at most. */
@@ -32,11 +27,11 @@ final class Relay {
 
     long frames;
 
-    Relay(RouteTable routes, Envelopes envelopes, KeyCheck keys, MemoryBudget memory) {
+    Relay(RouteTable routes, Envelopes envelopes, KeyCheck keys, RelayQueues queues) {
         this.routes = routes;
         this.envelopes = envelopes;
         this.keys = keys;
-        output = memory.open(MemoryBudget.Use.NODE_OUTPUT);
+        this.queues = queues;
     }
 
     void forward(Neighbor sender, RelayMessage message) {
@@ -57,8 +52,7 @@ final class Relay {
         }
         if (!sender.isSender) senders.add(sender);
         sender.isSender = true;
-        if (!toNode(message.to(), onward))
-            envelopes.send(sender, new UnreachableMessage(envelopes.self(), message.to()));
+        toNode(sender, message.to(), onward);
     }
 
     /** N7: or a program could speak as a node, or have another program's answers sent to itself. */
@@ -75,23 +69,26 @@ final class Relay {
         programs.put(party, sender);
     }
 
-    /** Returns whether it is likely to arrive. */
-    private boolean toNode(int node, RelayedMessage onward) {
+    private void toNode(Neighbor sender, int node, RelayedMessage onward) {
         RoutedLink route = node == envelopes.self() ? null : routes.to(node);
-        if (route == null
-                || !hasRoom(route.direct, onward.from(), onward.inner().remaining())) return false;
-        route.direct.isDestination = true;
-        byte type = onward.inner().array()[onward.inner().position()];
-        if (onward.from() < 0 || type == MessageType.PASSED_READ.code()) route.direct.hurry();
-        return envelopes.send(route.direct, onward) && !route.direct.isSilent();
+        boolean hasGone = route != null && send(route.direct, onward);
+        boolean isLost = route == null || route.direct.isSilent();
+        if (hasGone && !isLost) return;
+        var news = new UnreachableMessage(envelopes.self(), node);
+        if (isLost) {
+            envelopes.send(sender, news);
+            return;
+        }
+        // N5: the link is only crowded. That is said as the node itself would say it, so that a detour is kept.
+        Reader inner = Reader.of(news.frame(new Writer(), Refs.DIRECTORY).toArray());
+        envelopes.send(sender, new RelayedMessage(node, onward.loop(), envelopes.self(), "", inner));
     }
 
-    /**
-     * M1: programs' frames leave room for those of nodes. Those have only the link's own bound, as they would going direct, or a
-     * program that kept the link at its limit would shut them out (N7).
-     */
-    boolean hasRoom(Neighbor node, int party, int bytes) {
-        return party > 0 || (node.queuedBytes() < MAX_QUEUED_BYTES && output.admits(bytes, Priority.BULK));
+    private boolean send(Neighbor node, RelayedMessage onward) {
+        node.isDestination = true;
+        byte type = onward.inner().array()[onward.inner().position()];
+        if (onward.from() < 0 || type == MessageType.PASSED_READ.code()) node.hurry();
+        return queues.send(node, new Party(onward.from(), onward.loop()), onward, onward.inner());
     }
 
     /** N5: senders are told before they next send, so that a write to a dead node is still refused. */

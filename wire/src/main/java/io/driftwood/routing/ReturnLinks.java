@@ -3,6 +3,8 @@ package io.driftwood.routing;
 import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
 import java.util.HashMap;
@@ -14,12 +16,13 @@ final class ReturnLinks {
     private static final int MAX_PARTIES = 1 << 15;
 
     private final Envelopes envelopes;
-    private final Relay rules;
+    private final RelayQueues queues;
+    private final Reader inner = new Reader();
     private final Map<Party, ReturnLink> byParty = new HashMap<>();
 
-    ReturnLinks(Envelopes envelopes, Relay rules) {
+    ReturnLinks(Envelopes envelopes, RelayQueues queues) {
         this.envelopes = envelopes;
-        this.rules = rules;
+        this.queues = queues;
     }
 
     Link answering(RelayedMessage message, Neighbor relay) {
@@ -55,7 +58,8 @@ final class ReturnLinks {
         @Override
         public boolean send(byte[] frame, int offset, int length) {
             if (party < 0) relay.hurry();
-            if (rules.hasRoom(relay, party, length) && envelopes.sendThrough(relay, party, loop, frame, offset, length))
+            var envelope = new RelayMessage(envelopes.self(), party, loop, 0, inner.wrap(frame, offset, length));
+            if (length <= Envelopes.MAX_INNER_BYTES && queues.send(relay, new Party(party, loop), envelope, inner))
                 return true;
             // N5: the relay still hears us both, so nothing else would tell the party to leave it.
             if (!isWarned)

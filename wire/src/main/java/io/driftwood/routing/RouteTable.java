@@ -254,12 +254,15 @@ final class RouteTable {
     void tick(long nowNs) {
         int probes = 0;
         List<Neighbor> watched = neighbors.watched();
-        for (int i = 0; i < watched.size() && probes < PROBES_PER_TICK; i++) {
+        for (int i = 0; i < watched.size(); i++) {
             Neighbor direct = watched.get(i);
-            long silentNs = direct.isSilent() ? direct.unansweredNs(nowNs) : 0;
-            RoutedLink route = silentNs < DETOUR_AFTER_NS ? null : byNode.get(direct.node);
-            if (route == null || envelopes.self() == 0) continue;
-            if (nowNs - route.probedNs < Math.max(MIN_PROBE_GAP_NS, Math.min(silentNs / 16, MAX_PROBE_GAP_NS)))
+            if (!seemsCut(direct, nowNs)) continue;
+            bypass(direct, nowNs);
+            RoutedLink route = byNode.get(direct.node);
+            if (route == null || envelopes.self() == 0 || probes == PROBES_PER_TICK) continue;
+            // A search slows down as it goes on. It begins anew when a detour is lost.
+            long searchedNs = Math.min(direct.unansweredNs(nowNs), nowNs - route.doubtedNs);
+            if (nowNs - route.probedNs < Math.max(MIN_PROBE_GAP_NS, Math.min(searchedNs / 16, MAX_PROBE_GAP_NS)))
                 continue;
             if (detour(route, nowNs)) probes++;
         }
@@ -321,18 +324,30 @@ final class RouteTable {
         if (route != null && relay != null && relay.node == news.relay()) leaveRelay(route, nowNs);
     }
 
-    /** N5: the node had no room for an answer on its link to the relay. A detour is kept, since there is nothing better. */
-    void answerDropped(int node, int relayNode, long nowNs) {
+    /** N5: the link between the relay and the node is crowded. A detour is kept, since there is nothing better. */
+    void crowded(int node, int relayNode, long nowNs) {
         RoutedLink route = byNode.get(node);
         if (route == null) return;
-        if (route.direct.isSilent()) route.direct.use();
-        else unreachable(new UnreachableMessage(relayNode, node), nowNs);
+        if (route.direct.isSilent()) {
+            route.direct.use();
+            return;
+        }
+        route.doubtedNs = nowNs; // If it was a ping that had to wait, the relay is not taken.
+        unreachable(new UnreachableMessage(relayNode, node), nowNs);
     }
 
-    /** N4. */
+    /** N4. Pings also wait behind large requests, so the relay of a detour is given as long as the direct link was. */
     void bypass(Neighbor silent, long nowNs) {
-        for (int i = 0; i < routes.size() && silent.routesThrough > 0; i++)
-            if (routes.get(i).relay() == silent) leaveRelay(routes.get(i), nowNs);
+        for (int i = 0; i < routes.size() && silent.routesThrough > 0; i++) {
+            RoutedLink route = routes.get(i);
+            if (route.relay() != silent) continue;
+            if (!seemsCut(route.direct, nowNs) || seemsCut(silent, nowNs) || !silent.isConnected())
+                leaveRelay(route, nowNs);
+        }
+    }
+
+    private static boolean seemsCut(Neighbor neighbor, long nowNs) {
+        return neighbor.isSilent() && neighbor.unansweredNs(nowNs) >= DETOUR_AFTER_NS;
     }
 
     private void leaveRelay(RoutedLink route, long nowNs) {

@@ -113,8 +113,7 @@ public abstract class Router implements Network {
             int group = inner.u16();
             if (type == MessageType.PONG)
                 routes.ponged(message.from(), message.relay(), PongMessage.read(inner), loop.nanoTime());
-            else if (type == MessageType.UNREACHABLE)
-                routes.answerDropped(message.from(), message.relay(), loop.nanoTime());
+            else if (type == MessageType.UNREACHABLE) routes.crowded(message.from(), message.relay(), loop.nanoTime());
             else deliver(type, group, relay, message);
         } catch (MalformedException e) {
             // N7: the sender's fault must not close the relay's link, which others share. The frame is dropped.

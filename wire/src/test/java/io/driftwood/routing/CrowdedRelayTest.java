@@ -10,15 +10,17 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.UnreachableMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,9 +46,14 @@ class CrowdedRelayTest implements Loop {
     private final Set<List<Integer>> cut = new HashSet<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
+    private Grouping grouping = Grouping.ALWAYS;
     private long nowNs;
 
     CrowdedRelayTest() {
+        start();
+    }
+
+    private void start() {
         List<NodeEntry> nodes = IntStream.rangeClosed(1, 4)
                 .mapToObj(node -> new NodeEntry(node, "" + node, "host" + node))
                 .toList();
@@ -76,7 +83,6 @@ class CrowdedRelayTest implements Loop {
     }
 
     @Test
-    @KnownBug("detour-fails-bulk")
     void soItIsThoughARequestFindsNone() {
         cut.add(List.of(PROGRAM, DESTINATION));
         goThroughRelay(PROGRAM);
@@ -92,9 +98,102 @@ class CrowdedRelayTest implements Loop {
     }
 
     @Test
-    @KnownBug("detour-starves-lease")
     void evenOneThatWritesKeepFull() {
         assertEquals(5, renewOnADetour(true), "renewals that arrive in 5 s");
+    }
+
+    @Test
+    void largeRequestsWaitForACrowdedLinkAndRenewalsPassThem() {
+        crowdADetour();
+        for (int i = 0; i < 6; i++) route(PROGRAM).send(megabyte(MessageType.WRITE, i));
+        route(PROGRAM).send(new Writer().begin(MessageType.WRITE, 6));
+        route(PROGRAM).send(new Writer().begin(MessageType.RENEW, 0));
+        ask(PROGRAM, 10);
+        assertEquals(1, party(DESTINATION).renewals);
+        assertEquals(List.of(), party(DESTINATION).written);
+        full.clear();
+        ask(PROGRAM, 1);
+        assertEquals(List.of(0, 1, 2, 3, 4, 5, 6), party(DESTINATION).written);
+    }
+
+    @Test
+    void soDoLargeAnswers() {
+        crowdADetour();
+        for (int i = 0; i < 6; i++) route(PROGRAM).send(new Writer().begin(MessageType.READ, i));
+        ask(PROGRAM, 10);
+        assertEquals(List.of(), party(PROGRAM).replied);
+        full.clear();
+        ask(PROGRAM, 1);
+        assertEquals(List.of(0, 1, 2, 3, 4, 5), party(PROGRAM).replied);
+    }
+
+    @Test
+    void aRelayHoldsOnlySoMuchAndOnlySoLong() {
+        crowdADetour();
+        for (int i = 0; i < 30; i++) route(PROGRAM).send(megabyte(MessageType.WRITE, i));
+        route(PROGRAM).send(new Writer().begin(MessageType.RENEW, 0));
+        ask(PROGRAM, 1);
+        assertEquals(1, party(DESTINATION).renewals);
+        assertEquals(8, heldBytes(RELAY) / 1_000_000);
+        ask(1, 210);
+        assertEquals(0, heldBytes(RELAY));
+    }
+
+    @Test
+    void aDetourOutlastsALatePingToItsRelayButNotACut() {
+        takeADetourWithoutGroups();
+        int relay = requireNonNull(route(PROGRAM).relay()).node;
+        cut.add(List.of(PROGRAM, relay));
+        ask(PROGRAM, 10);
+        assertEquals(relay, requireNonNull(route(PROGRAM).relay()).node);
+        ask(PROGRAM, 30);
+        assertEquals(10, ask(PROGRAM, 10));
+    }
+
+    @Test
+    void aLostDetourIsReplacedAtOnceHoweverOldTheCut() {
+        takeADetourWithoutGroups();
+        for (int i = 0; i < 10; i++) {
+            int relay = requireNonNull(route(PROGRAM).relay()).node;
+            party(PROGRAM).router.unreachable(new UnreachableMessage(relay, DESTINATION));
+            ask(PROGRAM, 6);
+            assertEquals(1, ask(PROGRAM, 1));
+        }
+    }
+
+    /** A4. */
+    @Test
+    void aRenewalIsKnownInsideItsEnvelope() {
+        Reader renewal = Reader.of(new Writer().begin(MessageType.RENEW, 0).toArray());
+        byte[] frame = new RelayMessage(PROGRAM, DESTINATION, 0, 0, renewal)
+                .frame(new Writer(), 0)
+                .toArray();
+        assertEquals(MessageType.RENEW.code(), RelayMessage.innermostType(Reader.of(frame)));
+        Reader empty = Reader.of(Arrays.copyOf(frame, frame.length - 3));
+        assertEquals(MessageType.RELAY.code(), RelayMessage.innermostType(empty));
+    }
+
+    private void takeADetourWithoutGroups() {
+        grouping = Grouping.NEVER;
+        start();
+        cut.add(List.of(PROGRAM, DESTINATION));
+        ask(PROGRAM, 1000);
+    }
+
+    private void crowdADetour() {
+        cut.add(List.of(PROGRAM, DESTINATION));
+        goThroughRelay(PROGRAM);
+        full.addAll(List.of(List.of(RELAY, DESTINATION), List.of(DESTINATION, RELAY)));
+    }
+
+    private static Writer megabyte(MessageType type, int group) {
+        return new Writer().begin(type, group).bytes(new byte[1_000_000]);
+    }
+
+    private long heldBytes(int node) {
+        return party(node).memory.usage().stream()
+                .mapToLong(MemoryBudget.Usage::bytes)
+                .sum();
     }
 
     /** Renews once a second, beside other requests, and returns how many renewals arrive. */
@@ -203,6 +302,9 @@ class CrowdedRelayTest implements Loop {
         final int id;
         final Router router;
         final Map<Integer, Link> links = new HashMap<>();
+        final MemoryBudget memory = new MemoryBudget();
+        final List<Integer> written = new ArrayList<>();
+        final List<Integer> replied = new ArrayList<>();
         int answers;
         int renewals;
 
@@ -213,8 +315,7 @@ class CrowdedRelayTest implements Loop {
                 program.identify(-id, 0, 0);
                 router = program;
             } else {
-                var node = new NodeRouter(
-                        CrowdedRelayTest.this, this, new MemoryBudget(), (program, key) -> true, this::handle);
+                var node = new NodeRouter(CrowdedRelayTest.this, this, memory, (program, key) -> true, this::handle);
                 node.identify(id);
                 router = node;
             }
@@ -234,6 +335,9 @@ class CrowdedRelayTest implements Loop {
         void handle(MessageType type, int group, Link from, Reader body) {
             if (type == MessageType.GET_MAP) from.send(new Writer().begin(MessageType.MAP, group));
             else if (type == MessageType.RENEW) renewals++;
+            else if (type == MessageType.WRITE) written.add(group);
+            else if (type == MessageType.READ) from.send(megabyte(MessageType.REPLY, group));
+            else if (type == MessageType.REPLY) replied.add(group);
             else answers++;
         }
 
@@ -248,7 +352,7 @@ class CrowdedRelayTest implements Loop {
 
         @Override
         public Grouping grouping() {
-            return Grouping.ALWAYS;
+            return grouping;
         }
     }
 

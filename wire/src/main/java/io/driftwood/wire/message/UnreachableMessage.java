@@ -5,8 +5,8 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * The relay does not hear from the node, or has no room for frames to it (N5). The node itself sends one through the relay if
- * it has no room for an answer.
+ * The relay does not hear from the node (N5). Inside a {@link RelayedMessage} from the node, it says only that the link between
+ * the two is crowded, one way or the other.
  */
 public record UnreachableMessage(int relay, int node) implements MessageBody {
     public static UnreachableMessage read(Reader in) {
