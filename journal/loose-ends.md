@@ -59,8 +59,10 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## The last check's seeds
 
 [Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and two more in the next thousand. An independent check traced all nine, and none is a wrong answer.
-7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven were faults of the simulator's own checks. Their schedules have since changed, so the mended checks were not seen to pass on them.
+7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven were faults of the simulator's own checks.
 The search for an order now begins again with other preferences when it is stuck, and says so if it gives up. The collector's due rests are excused outside an outage too. The scrubber is given two passes over its disk, and the last audit 35 s.
+With those changes applied to `c0f53b60`, 7013555, 7008622, 7002670 and 7003115 pass. **Two still fail.** The search gives up on 7013790. To shuffle every call, or only answered ones, failed on 7013555 too.
+In 7015456 the damage is mended, but by then the logs are so long that they are still being replayed 40 s after the power cut.
 
 **`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. The test was probably at fault, and is mended.
 The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.
