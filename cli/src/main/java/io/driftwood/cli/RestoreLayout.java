@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -34,13 +33,6 @@ final class RestoreLayout {
             paramLabel = "HOST:PORT,...",
             description = "The new cluster's nodes, as they will advertise themselves. List the zones in turn.")
     private @Nullable String nodes;
-
-    @Option(
-            names = "--memory",
-            paramLabel = "SIZE",
-            split = ",",
-            description = "The `memory` of each of those nodes, in the same order. Give it if they differ.")
-    private List<String> memory = new ArrayList<>();
 
     @Option(
             names = "--local",
@@ -64,7 +56,7 @@ final class RestoreLayout {
     private @Nullable Address node;
 
     boolean isGiven() {
-        return nodes != null || local != null || planFile != null || node != null || !memory.isEmpty();
+        return nodes != null || local != null || planFile != null || node != null;
     }
 
     boolean isOfOneNode() {
@@ -75,7 +67,7 @@ final class RestoreLayout {
         if (!isGiven() && name == null && to == null) {
             verify(backup);
         } else if (node != null) {
-            if (planFile == null || to == null || name != null || nodes != null || local != null || !memory.isEmpty())
+            if (planFile == null || to == null || name != null || nodes != null || local != null)
                 throw new CommandException("--node goes with --from, --plan and --to, and nothing else");
             restoreOne(backup, planFile, node.toString(), to);
         } else if (name == null || (nodes == null) == (local == null) || (to == null) == (planFile == null)) {
@@ -106,15 +98,10 @@ final class RestoreLayout {
                 : AddressLists.parse(Objects.requireNonNull(nodes)).stream()
                         .map(Address::toString)
                         .toList();
-        return RestorePlan.draw(
-                manifest,
-                name,
-                addresses,
-                memory.stream().map(Units::parseBytes).toList(),
-                new SecureRandom());
+        return RestorePlan.draw(manifest, name, addresses, new SecureRandom());
     }
 
-    private void writePlan(RestorePlan plan, Path file) throws IOException {
+    private static void writePlan(RestorePlan plan, Path file) throws IOException {
         // Nodes that were given two plans would be two clusters, of which neither could open.
         if (Files.exists(file)) throw new CommandException(file + " is there already");
         TitledFile.write(file, PLAN_TITLE, plan::write);
@@ -122,7 +109,6 @@ final class RestoreLayout {
         for (String address : plan.addresses())
             System.out.println("  " + address + "  "
                     + plan.filesOf(address).stream().map(BackupFiles::nameOf).collect(Collectors.joining(" ")));
-        explainRoom(plan);
         System.out.println("On each, run `driftwood restore --from DIR --plan FILE --node HOST:PORT --to DATA`. "
                 + howToStart(plan));
     }
@@ -150,16 +136,7 @@ final class RestoreLayout {
         System.out.println("Restored. Each node's data directory must hold just this:");
         for (int i = 0; i < addresses.size(); i++)
             System.out.println("  " + addresses.get(i) + "  " + LocalCluster.dataOf(to, i + 1));
-        explainRoom(plan);
         System.out.println(howToStart(plan));
-    }
-
-    private void explainRoom(RestorePlan plan) {
-        if (!memory.isEmpty()) return;
-        long mostBytes =
-                plan.addresses().stream().mapToLong(plan::bytesOn).max().orElseThrow();
-        System.out.println("A node must hold up to " + Units.bytes(mostBytes)
-                + ". If any has less memory, begin again with --memory.");
     }
 
     private static String howToStart(RestorePlan plan) {

@@ -28,19 +28,7 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
      * @throws IllegalArgumentException if no cluster can be made so
      */
     public static RestorePlan draw(Manifest manifest, String name, List<String> addresses, RandomGenerator random) {
-        return draw(manifest, name, addresses, List.of(), random);
-    }
-
-    /**
-     * The same, but each shard goes to the three nodes that have the most memory left, and the directory to the three largest.
-     *
-     * @param memoryBytes what each node can hold, or empty if that is not known
-     */
-    public static RestorePlan draw(
-            Manifest manifest, String name, List<String> addresses, List<Long> memoryBytes, RandomGenerator random) {
         int count = addresses.size();
-        if (!memoryBytes.isEmpty() && memoryBytes.size() != count)
-            throw new IllegalArgumentException("there are " + count + " nodes, but " + memoryBytes.size() + " sizes");
         if (count < REPLICATION_FACTOR || Set.copyOf(addresses).size() < count)
             throw new IllegalArgumentException("a cluster needs at least 3 nodes, each with an address of its own");
         List<NodeEntry> nodes = IntStream.range(0, count)
@@ -48,23 +36,16 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
                 .toList();
         List<ShardEntry> shards = new ArrayList<>();
         List<ShardCopy> sources = new ArrayList<>();
-        long[] roomBytes = memoryBytes.stream().mapToLong(bytes -> bytes).toArray();
-        int[] directory = choose(0, count, roomBytes).toArray();
         long[] givenBytes = new long[count + 1];
         for (ShardFile file : manifest.shards().stream()
                 .sorted(Comparator.comparingLong(each -> -each.bytes()))
                 .toList()) {
-            int[] members = choose(shards.size(), count, roomBytes)
-                    .boxed()
+            int first = REPLICATION_FACTOR * shards.size();
+            int[] members = IntStream.range(first, first + REPLICATION_FACTOR)
+                    .mapToObj(place -> place % count + 1)
                     .sorted(Comparator.comparingLong(node -> givenBytes[node]))
                     .mapToInt(node -> node)
                     .toArray();
-            for (int i = 0; i < members.length && roomBytes.length > 0; i++) {
-                roomBytes[members[i] - 1] -= file.bytes();
-                if (roomBytes[members[i] - 1] < 0)
-                    throw new IllegalArgumentException("no three nodes have the memory left for shard " + file.shard()
-                            + ", of " + Math.ceilDiv(file.bytes(), 1 << 20) + " MiB");
-            }
             givenBytes[members[0]] += file.bytes();
             shards.add(new ShardEntry(
                     file.shard(),
@@ -75,30 +56,15 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
         }
         ClusterMap places = manifest.map()
                 .withNodes(nodes, count)
-                .withDirectory(new ShardEntry(Refs.DIRECTORY, directory, true, 0))
+                .withDirectory(new ShardEntry(
+                        Refs.DIRECTORY,
+                        IntStream.rangeClosed(1, REPLICATION_FACTOR).toArray(),
+                        true,
+                        0))
                 .withShards(shards, manifest.map().highestShard());
         return new RestorePlan(
                 manifest,
                 FoundingPlan.draw(name, places, Set.of(), sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random));
-    }
-
-    /** The ids of the nodes for the next group, after so many shards. */
-    private static IntStream choose(int shards, int nodes, long[] roomBytes) {
-        return IntStream.range(0, nodes)
-                .mapToObj(place -> (REPLICATION_FACTOR * shards + place) % nodes)
-                .sorted(Comparator.comparingLong(place -> roomBytes.length == 0 ? 0 : -roomBytes[place]))
-                .limit(REPLICATION_FACTOR)
-                .mapToInt(place -> place + 1);
-    }
-
-    /** What the node must have room for, once the others have sent it their shards. */
-    public long bytesOn(String address) {
-        int node = Objects.requireNonNull(founding.map().nodeAt(address)).id();
-        return manifest.shards().stream()
-                .filter(file -> Objects.requireNonNull(founding.map().shard(file.shard()))
-                        .isOn(node))
-                .mapToLong(ShardFile::bytes)
-                .sum();
     }
 
     /** Of the new cluster. */

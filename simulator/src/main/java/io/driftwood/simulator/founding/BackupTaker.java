@@ -142,12 +142,6 @@ final class BackupTaker implements BackupRun.Destination {
     /** The disks of a cluster of some other size, restored from one of the backups; or null if there is none. */
     @Nullable
     Remains restore() {
-        return restore(List.of());
-    }
-
-    /** @param memoryBytes see {@link RestorePlan} */
-    @Nullable
-    Remains restore(List<Long> memoryBytes) {
         if (taken.isEmpty()) return null;
         Taken backup = random.pick(taken);
         List<String> addresses = new ArrayList<>();
@@ -161,7 +155,6 @@ final class BackupTaker implements BackupRun.Destination {
                 backup.manifest,
                 Cluster.NAME,
                 hasRoom ? addresses.subList(0, 3 + random.nextInt(addresses.size() - 2)) : addresses,
-                memoryBytes,
                 random);
         SortedMap<String, SimulatedDisk> disks = new TreeMap<>();
         for (String address : plan.addresses()) disks.put(address, diskOf(address, plan, backup));

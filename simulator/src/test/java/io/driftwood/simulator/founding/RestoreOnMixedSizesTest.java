@@ -4,7 +4,6 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.AsyncScope;
@@ -24,10 +23,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +32,6 @@ import org.junit.jupiter.api.Test;
 class RestoreOnMixedSizesTest {
     private static final int NODES = 6;
     private static final Tuning LARGE = Tuning.PRODUCTION.withMemory(3200 << 10);
-    private static final Tuning SMALL = LARGE.withMemory(430 << 10).withDisk(1290 << 10);
 
     private final World world = new World(null);
     private final SeededRandom random = new SeededRandom(1);
@@ -50,36 +45,17 @@ class RestoreOnMixedSizesTest {
 
     @Test
     void theClusterOpensIfTheFirstThreeAreAsLarge() {
-        assertOpensWith(LARGE, List.of());
-    }
-
-    @Test
-    void andIfTheyAreSmall() {
-        assertOpensWith(
-                SMALL,
-                Stream.of(SMALL, SMALL, SMALL, LARGE, LARGE, LARGE)
-                        .map(Tuning::memoryLimitBytes)
-                        .toList());
+        assertOpensWith(LARGE);
     }
 
     @Test
     @KnownBug("restore-on-mixed-sizes")
-    void evenIfThePlanWasNotToldSo() {
-        assertOpensWith(SMALL, List.of());
+    void andIfTheyAreSmall() {
+        assertOpensWith(LARGE.withMemory(430 << 10).withDisk(1290 << 10));
     }
 
-    @Test
-    void noPlanIsMadeForNodesThatAreAllTooSmall() {
-        var refusal = assertThrows(
-                IllegalArgumentException.class,
-                () -> restoredDisks(Collections.nCopies(NODES, SMALL.memoryLimitBytes())));
-        assertTrue(
-                String.valueOf(refusal.getMessage()).contains("no three nodes have the memory left"),
-                refusal::getMessage);
-    }
-
-    private void assertOpensWith(Tuning firstThree, List<Long> sizes) {
-        Remains restored = restoredDisks(sizes);
+    private void assertOpensWith(Tuning firstThree) {
+        Remains restored = restoredDisks();
         try (ShadowShards later = shadows.successor();
                 Cluster cluster = new Cluster(world, network(), random.split(), LARGE, later, NODES)) {
             cluster.beginOnGivenDisks();
@@ -102,7 +78,7 @@ class RestoreOnMixedSizesTest {
     }
 
     /** Of a backup of 2 MB, in three shards. */
-    private Remains restoredDisks(List<Long> sizes) {
+    private Remains restoredDisks() {
         SimulatedNetwork net = network();
         try (Cluster cluster = new Cluster(world, net, random.split(), LARGE, shadows, NODES)) {
             assertTrue(world.runUntil(cluster::isAtRest, 20 * SECOND));
@@ -120,7 +96,7 @@ class RestoreOnMixedSizesTest {
             assertTrue(world.runUntil(() -> world.counts().containsKey("backup: taken"), 60 * SECOND));
             backups.end();
             cluster.machines().forEach(Machine::destroy);
-            return requireNonNull(backups.restore(sizes));
+            return requireNonNull(backups.restore());
         }
     }
 
