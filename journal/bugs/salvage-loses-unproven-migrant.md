@@ -15,7 +15,7 @@
 **What has been fixed.** Two other cases are gone.
 
 - An object that migrated before the upgrade never got its id. Each birthplace now makes a census of its forwarders (`MigrantCensus`). The forwarder that a second move leaves behind looks just the same, and would give the copy a wrong id. So the census waits for a full cycle, which frees those. A shard also takes no `SAVE` with an id until it has switched, or it would drop the id.
-- `migrate` returned at the source's commit, before the destination had proof. It now waits for that, which costs a round trip and two writes. A second move's `UNPIN` waits for the birthplace, which may be down, so such a move sends a `PROVE` beside it. A move that has not returned can still be lost with its source, where the object was when the call began.
+- `migrate` returned at the source's commit, before the destination had proof. It now waits for that, which costs a round trip and a write. At first it waited for the source to log the answer too, and that broke `PauseTest`'s bound on a slow network, by 41 ms. A second move's `UNPIN` waits for the birthplace, which may be down, so such a move sends a `PROVE` beside it. A move that has not returned can still be lost with its source, where the object was when the call began.
 
 **What is left to try.** For the second, a table of displaced ids beside the slots, which every lookup and the mark would have to consult. For the third, a founding that adds an empty shard for each birthplace that a copy names.
 

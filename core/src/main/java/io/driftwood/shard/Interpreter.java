@@ -255,7 +255,7 @@ final class Interpreter {
                 results.blob(slot, blobField(slot));
             }
             case LOCATE -> locate(in.i64());
-            case GET_MOVE -> results.plain().code(state.outgoing.outcomeOf(in.i64()));
+            case GET_MOVE -> results.plain().code(state.outgoing.outcomeOf(in.i64(), kind == FrameKind.WRITE));
             case GET_ENTRY -> expect(tables.get(readableByKey(), in, walker, kind));
             case EXPECT_ENTRY_FITS -> expect(tables.expectFits(readableByKey(), in));
             case GET_ROOT -> results.ref(state.pins.root(NamedRoots.readName(in)));

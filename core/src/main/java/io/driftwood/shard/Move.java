@@ -51,7 +51,7 @@ final class Move {
     /** At DROP it is no copy, but an object of this shard that has the references of the body that was sent. Or null, if that had none. */
     long copy;
 
-    /** Whether the destination has answered a PROVE. */
+    /** Not replicated: whether this member has heard that the copy has its id. */
     boolean isProven;
 
     /** Not replicated: whether this leader has asked, when first, and when and whom last. */

@@ -97,11 +97,12 @@ final class OutgoingMigrations {
         return copiesHaveIds.getAsBoolean() && move.stage == Move.Stage.SHORTEN && !move.isProven;
     }
 
-    MoveOutcome outcomeOf(long id) {
+    /** @param isLogged whether every member must give the same answer, and so can't go by what only the leader has heard */
+    MoveOutcome outcomeOf(long id, boolean isLogged) {
         Move move = moves.get(id);
         if (move != null && move.stage == Move.Stage.SAVE) return MoveOutcome.UNDER_WAY;
         // T7: until the destination knows of the commit, the object would be lost with this shard.
-        if (move != null && copiesHaveIds.getAsBoolean() && move.isCommitted() && !move.isProven)
+        if (move != null && !isLogged && copiesHaveIds.getAsBoolean() && move.isCommitted() && !move.isProven)
             return MoveOutcome.UNDER_WAY;
         return id <= started ? failed.outcomeOf(id) : MoveOutcome.FORGOTTEN;
     }
@@ -139,15 +140,16 @@ final class OutgoingMigrations {
         return 0;
     }
 
-    boolean awaits(MoveAckMessage ack) {
+    /** Returns whether the answer is to be logged. A proof counts at once, since it is the destination's log that matters. */
+    boolean hear(MoveAckMessage ack) {
         Move move = moves.get(ack.id());
-        return move != null && (ack.stage() == Move.Stage.PROVE ? !move.isProven : move.stage == ack.stage());
+        if (move == null) return false;
+        move.isProven |= ack.stage() == Move.Stage.PROVE || ack.stage() == Move.Stage.UNPIN;
+        return move.stage == ack.stage();
     }
 
     void applyAnswer(MoveAckMessage ack) {
         Move move = moves.get(ack.id());
-        if (move != null && ack.stage() == Move.Stage.PROVE)
-            move.isProven = copiesHaveIds.getAsBoolean() && move.isCommitted();
         if (move == null || move.stage != ack.stage()) return;
         // Q3: until now the frozen body held what the absent shard was told of.
         if (collector.boundary().lacksShard(ack.sender())) collector.forgetBoundary();
@@ -244,14 +246,12 @@ final class OutgoingMigrations {
 
     void write(Writer out) {
         out.i64(started).list(moves.values(), Move::write);
-        if (copiesHaveIds.getAsBoolean()) for (Move move : moves.values()) out.bool(move.isProven);
         failed.write(out);
     }
 
     void read(Reader in) {
         started = in.i64();
         for (Move move : in.list(Move::read)) moves.put(move.id, move);
-        if (copiesHaveIds.getAsBoolean()) for (Move move : moves.values()) move.isProven = in.bool();
         failed.read(in);
     }
 }

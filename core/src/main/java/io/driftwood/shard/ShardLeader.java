@@ -163,7 +163,7 @@ final class ShardLeader {
                 var ack = MoveAckMessage.read(peek);
                 stuckMoves.answered(ack.sender(), loop.nanoTime());
 
-                if (state.outgoing.awaits(ack)) log.add(RecordKind.MOVE_ACK, body);
+                if (state.outgoing.hear(ack)) log.add(RecordKind.MOVE_ACK, body);
             }
             case STEP -> founding.asked(from, StepMessage.read(peek));
             case PROBE -> founding.probed(from, ProbeMessage.read(peek));

@@ -15,6 +15,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.MoveOutcome;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
@@ -279,7 +280,13 @@ class RelinkingTest {
     }
 
     private MoveOutcome outcomeOf(long move) {
-        return MoveOutcome.read(rig.results(new Writer().code(Op.GET_MOVE).i64(move)));
+        rig.submit(
+                MessageType.READ,
+                List.of(new Writer().code(Op.GET_MOVE).i64(move).toArray()));
+        rig.settle();
+        Reader reply = rig.nextReply();
+        assertEquals(Outcome.OK, Outcome.read(reply));
+        return MoveOutcome.read(Reader.of(reply.bytes()));
     }
 
     private List<CensusMessage> censusAfterCycle(int cycle) {
