@@ -93,10 +93,18 @@ public sealed interface DirectoryRecord {
     }
 
     /** All the programs that are silent, in place of those that were. From version 10 of the protocol on. */
-    record SetSilences(List<ProgramSilence> silences) implements DirectoryRecord {
+    record SetSilences(long term, List<ProgramSilence> silences) implements DirectoryRecord {
         @Override
         public void write(Writer out) {
-            out.code(DirectoryRecordType.SET_SILENCES).list(silences, ProgramSilence::write);
+            out.code(DirectoryRecordType.SET_SILENCES).i64(term).list(silences, ProgramSilence::write);
+        }
+    }
+
+    /** Q6: the programs whose reports the latest cycle still lacks. From version 10 of the protocol on. */
+    record AwaitReports(int[] programs) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.AWAIT_REPORTS).ints(programs);
         }
     }
 
@@ -118,7 +126,8 @@ public sealed interface DirectoryRecord {
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case ADVANCE_FOUNDING -> new AdvanceFounding(FoundingProgress.read(in));
-            case SET_SILENCES -> new SetSilences(in.list(ProgramSilence::read));
+            case SET_SILENCES -> new SetSilences(in.i64(), in.list(ProgramSilence::read));
+            case AWAIT_REPORTS -> new AwaitReports(in.ints());
             case SKIP_CYCLES -> new SkipCycles(in.i64());
             case SKIP_PROGRAMS -> new SkipPrograms(in.i32());
             case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());

@@ -15,7 +15,8 @@ enum DirectoryRecordType implements Coded {
     SKIP_CYCLES(10),
     SKIP_PROGRAMS(11),
     ADVANCE_FOUNDING(20),
-    SET_SILENCES(30);
+    SET_SILENCES(30),
+    AWAIT_REPORTS(35);
 
     private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
 

@@ -197,6 +197,22 @@ class ProgramsTest {
         }
     }
 
+    @Test
+    void silencesOnEitherSideOfAnOutageOfTheDirectoryDoNotAddUp() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined program = join(cluster, 1, 20_000);
+            cluster.run(14_000 * MS);
+            for (String one : TestCluster.SEEDS) for (String other : TestCluster.SEEDS) cluster.cut(one, other);
+            cluster.run(30_000 * MS);
+            for (String node : TestCluster.SEEDS) cluster.send(node, Role.PROGRAM, program.frame(MessageType.RENEW));
+            cluster.run(1000 * MS);
+            cluster.heal();
+            cluster.status();
+            cluster.run(12_000 * MS);
+            assertEquals(1, cluster.status().programs().size());
+        }
+    }
+
     private static void renewForASecond(TestCluster cluster, Joined... programs) {
         for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         cluster.run(1000 * MS);

@@ -77,7 +77,6 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("outage-passes-its-bound")
     void andIfTheyAreLeftToThePacer() {
         assertWithinBound(this::replace, false);
     }
@@ -114,7 +113,6 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("restart-ages-outage-garbage")
     void evenIfItIsTheCoordinator() {
         assertEquals(0, garbageLeftAfterRestartOf(true), "objects left after five partial cycles");
     }

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.workload.Workload;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import io.driftwood.wire.Refs;
 import java.util.Objects;
@@ -19,7 +18,6 @@ class ShortCoordinatorsTest {
         play(false);
     }
 
-    @KnownBug("dead-programs-outlast-restarts")
     @Test
     void soOneDoesThoughNoCoordinatorLastsForALease() {
         play(true);

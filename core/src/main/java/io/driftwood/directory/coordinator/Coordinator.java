@@ -56,6 +56,7 @@ public final class Coordinator {
     private final AwakeClock clock;
     private final NodeLiveness liveness;
     private final MapEditor editor;
+    private final SilenceLog silences;
     private final LeaseManager leases;
     private final EarlyExpiry earlyExpiry;
     private final RoomMonitor room;
@@ -87,8 +88,9 @@ public final class Coordinator {
         liveness = new NodeLiveness(state.map(), clock, settings);
         editor = new MapEditor(
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
+        silences = new SilenceLog(state, proposals, group.term(), clock);
         leases = new LeaseManager(
-                state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
+                state, proposals, silences, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings);
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         maintenance = new Maintenance(state, editor, clock);
@@ -202,7 +204,11 @@ public final class Coordinator {
     }
 
     public void inherit(Absences earlier) {
-        if (earlier.term() < term()) liveness.inherit(earlier);
+        if (earlier.term() >= term()) return;
+        liveness.inherit(earlier);
+        // That coordinator may have served until its next news was due.
+        long intervalNs = host.settings().intervalNs(state.map().nodes().size());
+        silences.follow(earlier.term(), earlier.ageNs() - intervalNs);
     }
 
     /** R2. A deposed coordinator's map could lack a shard. */
@@ -375,6 +381,28 @@ public final class Coordinator {
         @Override
         public void forgetDepartures() {
             state.departuresKeptBoundary = true;
+        }
+
+        @Override
+        public OutageBoundary inheritedBoundary() {
+            return state.inheritedBoundary();
+        }
+
+        @Override
+        public long latestCycle() {
+            return state.cycles().begun();
+        }
+
+        @Override
+        public int[] awaitedReports() {
+            return state.awaitedReports();
+        }
+
+        @Override
+        public boolean awaitReports(int[] programs, Runnable done) {
+            if (!state.handsCyclesOver()) return false;
+            proposals.commit(new DirectoryRecord.AwaitReports(programs), done);
+            return true;
         }
 
         @Override

@@ -87,6 +87,7 @@ final class LeaseManager {
     LeaseManager(
             DirectoryState state,
             ProposalQueue proposals,
+            SilenceLog silences,
             DirectoryHost host,
             LongSupplier clockNs,
             IntToLongFunction overdueNs,
@@ -97,7 +98,7 @@ final class LeaseManager {
         this.proposals = proposals;
         this.host = host;
         this.clockNs = clockNs;
-        silences = new SilenceLog(state, proposals, clockNs);
+        this.silences = silences;
     }
 
     void join(Link from, JoinMessage join) {

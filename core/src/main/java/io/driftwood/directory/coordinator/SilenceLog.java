@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * T3. Logs how long serving coordinators have heard nothing from each silent program, for the next to count on from. A
  * program that the log calls silent is answered only once the log no longer does. So no successor counts a silence from
- * before a renewal that was answered.
+ * before a renewal that was answered. Nor does one count a silence from before an outage of the directory, in which the program
+ * may have been running unheard.
  */
 final class SilenceLog {
     private static final int SINCE_PROTOCOL = 10;
@@ -29,7 +30,12 @@ final class SilenceLog {
 
     private final DirectoryState state;
     private final ProposalQueue proposals;
+    private final long term;
     private final LongSupplier clockNs;
+    private final long earlierTerm;
+
+    /** Whether this term is known to have begun just as that one ended. */
+    private boolean followsAtOnce;
 
     // By program.
     private final Map<Integer, Long> earlierNs;
@@ -41,16 +47,29 @@ final class SilenceLog {
     private long dueNs;
 
     /** @param clockNs 0 when the term began */
-    SilenceLog(DirectoryState state, ProposalQueue proposals, LongSupplier clockNs) {
+    SilenceLog(DirectoryState state, ProposalQueue proposals, long term, LongSupplier clockNs) {
+        this.term = term;
         this.state = state;
         this.proposals = proposals;
         this.clockNs = clockNs;
         earlierNs = new HashMap<>(state.silencesNs);
+        earlierTerm = state.silencesTerm;
+    }
+
+    /** Some node has seen the coordinator of that term serve so long ago. */
+    void follow(long servedTerm, long agoNs) {
+        if (followsAtOnce || servedTerm != earlierTerm || agoNs - clockNs.getAsLong() > MIN_SILENCE_NS) return;
+        followsAtOnce = true;
+        dueNs = 0;
+    }
+
+    private long earlierNs(int program) {
+        return followsAtOnce ? earlierNs.getOrDefault(program, 0L) : 0;
     }
 
     /** How long the program had been silent under earlier coordinators, if this one has not heard it either. */
     long inheritedNs(int program) {
-        return clockNs.getAsLong() < MIN_SILENCE_NS ? 0 : earlierNs.getOrDefault(program, 0L);
+        return clockNs.getAsLong() < MIN_SILENCE_NS ? 0 : earlierNs(program);
     }
 
     void heard(int program) {
@@ -74,13 +93,13 @@ final class SilenceLog {
         dueNs = clockNs.getAsLong() + LOG_EVERY_NS;
         List<ProgramSilence> silences = state.programs.all().stream()
                 .filter(program -> !program.lease().equals(LeaseRange.NEVER))
-                .map(program -> new ProgramSilence(
-                        program.id(), ownNs.applyAsLong(program.id()) + earlierNs.getOrDefault(program.id(), 0L)))
+                .map(program ->
+                        new ProgramSilence(program.id(), ownNs.applyAsLong(program.id()) + earlierNs(program.id())))
                 .filter(silence -> silence.forNs() >= MIN_SILENCE_NS)
                 .toList();
         if (silences.isEmpty() && state.silencesNs.isEmpty()) return;
         proposed = silences.stream().map(ProgramSilence::program).collect(Collectors.toSet());
-        proposals.commit(new DirectoryRecord.SetSilences(silences), () -> {
+        proposals.commit(new DirectoryRecord.SetSilences(term, silences), () -> {
             proposed = null;
             Map<Integer, Runnable> held = new TreeMap<>(heldAnswers);
             heldAnswers.clear();

@@ -36,7 +36,24 @@ final class CyclePacer {
     /** A shortage often passes, and calls with short deadlines need prompt cycles meanwhile. So there is no backoff for this long. */
     private static final long EAGER_NS = 60_000_000_000L;
 
+    /** Promise 11: the most objects that an outage may leave stored, as a multiple of the live ones. */
+    private static final double OUTAGE_BOUND = 2.5;
+
+    private static final double OUTAGE_GOAL = 2.35;
+
+    /** To keep that bound, cycles come at most so many times as often as their cost would call for. */
+    private static final int MAX_OUTAGE_HASTE = 16;
+
+    /** The same once no pace can keep it. */
+    private static final int MAX_FUTILE_HASTE = 4;
+
     private final CollectorSettings settings;
+
+    /** What the last full cycle kept. */
+    private long fullLiveObjects;
+
+    /** Q1: how many objects are old. It is 0 outside an outage, and in one that an earlier coordinator opened. */
+    private long oldObjects;
 
     /** Each shard as it was at the last BARRIER_ON. */
     private Map<Integer, ShardGcStatus> atStart = Map.of();
@@ -103,6 +120,25 @@ final class CyclePacer {
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
     }
 
+    /** Of the cycle that has just {@link #ended}, as is the next. */
+    void wasFull() {
+        fullLiveObjects = liveObjects;
+        oldObjects = 0;
+    }
+
+    void openedBoundary(Collection<ShardGcStatus> shards) {
+        oldObjects = objects(shards);
+    }
+
+    /** A partial cycle keeps every old object, dead or alive, so what it kept says little of how many are live. */
+    private double allowedGarbage() {
+        double share = settings.garbagePercent() / 100.0;
+        if (oldObjects == 0) return share * liveObjects;
+        long live = Math.min(liveObjects, Math.max(fullLiveObjects, liveObjects - oldObjects));
+        int haste = liveObjects < OUTAGE_BOUND * live ? MAX_OUTAGE_HASTE : MAX_FUTILE_HASTE;
+        return Math.max(share * liveObjects / haste, Math.min(share * live, OUTAGE_GOAL * live - liveObjects));
+    }
+
     Map<Integer, Long> keptBytes() {
         return keptBytes;
     }
@@ -147,8 +183,7 @@ final class CyclePacer {
         if (nowNs - endedAtNs >= restNs * (allocated > 0 ? 1 : idleBackoff)) return true;
 
         double garbage = objects(shards) - liveObjects + allocated * toCome(markedAfterNs, shards, nowNs);
-        if (allocated >= settings.minGarbage() && garbage >= liveObjects * settings.garbagePercent() / 100.0)
-            return true;
+        if (allocated >= settings.minGarbage() && garbage >= allowedGarbage()) return true;
         double growth = 1 + toCome(cycleNs, shards, nowNs);
         return shards.stream().anyMatch(shard -> isPressed(shard, growth, nowNs));
     }

@@ -47,6 +47,18 @@ public interface DirectoryView {
 
     void forgetDepartures();
 
+    /** Q7: the current outage boundary, if it has been opened and every departure since has kept it. Otherwise NONE. */
+    OutageBoundary inheritedBoundary();
+
+    /** The number of the latest cycle to begin. */
+    long latestCycle();
+
+    /** Q6: what {@link #awaitReports} last committed for that cycle, in any term. */
+    int[] awaitedReports();
+
+    /** Commits whose reports the latest cycle still lacks. Returns false, and does nothing, if the protocol is too old for that. */
+    boolean awaitReports(int[] programs, Runnable done);
+
     /** Commits that a cycle has ended with every one of its shards swept, for {@code status} to count. */
     void completeCycle(long cycle, boolean full, long tookMs);
 

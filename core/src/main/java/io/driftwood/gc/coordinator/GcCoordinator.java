@@ -31,7 +31,7 @@ public final class GcCoordinator {
     private final CyclePacer pacer;
     private final FenceBroadcast fences;
 
-    private OutageBoundary boundary = OutageBoundary.NONE;
+    private OutageBoundary boundary;
     private @Nullable GcCycle cycle;
     private long latestCycle;
     private long idleSinceNs;
@@ -62,7 +62,21 @@ public final class GcCoordinator {
         this.idleSinceNs = loop.nanoTime();
         this.nextCycleNs = idleSinceNs;
         this.nextOpeningNs = idleSinceNs;
-        loop.schedule(0, this::tick);
+        this.boundary = directory.inheritedBoundary();
+        // Q7: the log vouches for every departure until now.
+        if (!boundary.isNone()) directory.forgetDepartures();
+        loop.schedule(0, this::start);
+    }
+
+    private void start() {
+        if (!isStopped && directory.awaitedReports().length > 0) {
+            waitsForSilentPrograms = true;
+            begunAtNs = loop.nanoTime();
+            latestCycle = directory.latestCycle();
+            cycle = newCycle(latestCycle);
+            cycle.resume();
+        }
+        tick();
     }
 
     private void tick() {
@@ -93,6 +107,7 @@ public final class GcCoordinator {
             // G7: such a shard acknowledges no more marks, so the programs' reports would never come.
             cycle.giveUp();
         } else {
+            if (waitsForSilentPrograms) cycle.offerToSuccessor();
             cycle.tick();
         }
     }
@@ -136,6 +151,8 @@ public final class GcCoordinator {
 
     private void rest() {
         if (isPreparing) return;
+        // Q7: until then nobody counts as absent, and a full cycle would make the shards drop the boundary.
+        if (latestCycle == 0 && !boundary.isNone() && !tracker.knowsWhoIsSilent()) return;
         long nowNs = loop.nanoTime();
         int[] present = IntStream.of(directory.openShards())
                 .filter(shard -> !tracker.isShardAbsent(shard))
@@ -212,7 +229,12 @@ public final class GcCoordinator {
                     boundary.absentShards(),
                     boundary.absentPrograms());
         }
-        cycle = new GcCycle(number, boundary, directory, tracker, loop, settings.resendNs(), new GcCycle.Listener() {
+        cycle = newCycle(number);
+        cycle.start();
+    }
+
+    private GcCycle newCycle(long number) {
+        return new GcCycle(number, boundary, directory, tracker, loop, settings.resendNs(), new GcCycle.Listener() {
             @Override
             public void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
                 pacer.onBarrierOn(answers, begunAtNs);
@@ -235,12 +257,13 @@ public final class GcCoordinator {
                 GcCoordinator.this.failed(why);
             }
         });
-        cycle.start();
     }
 
     private void completed(Collection<ShardGcStatus> answers, long waitedNs) {
         idleSinceNs = loop.nanoTime();
         pacer.ended(answers, waitedNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
+        if (boundary.isNone()) pacer.wasFull();
+        else if (cycle.opensBoundary()) pacer.openedBoundary(answers);
         lastWaitNs = waitsForSilentPrograms ? cycle.reportsNs : 0;
         if (boundary.isNone()) waitsForSilentPrograms = false;
         cycle = null;

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class GcCycle {
 
     /** A wave costs each branch of the tree two packets for every node below it, and should take little of that node's time. */
     private static final long POLL_GAP_PER_LEAF_NS = 1_000_000;
+
+    /** Q6: the list must fit in the directory's checkpoint. A longer one soon shrinks, as its programs report or expire. */
+    private static final int MAX_HANDED_OVER = 1024;
 
     enum Stage {
         BARRIER_ON,
@@ -67,6 +71,7 @@ final class GcCycle {
     private long waitedNs;
     private long lastWaveNs;
     private boolean isOver;
+    private boolean isLoggingAwaited;
     private @Nullable PollRound round;
 
     /** Null until the list of programs has been read. */
@@ -103,10 +108,19 @@ final class GcCycle {
 
     void start() {
         enter(Stage.BARRIER_ON);
-        ask(new GcCommand.BarrierOn(number, boundary, shards), shards, this::onBarrierOn);
+        ask(
+                new GcCommand.BarrierOn(number, boundary, shards),
+                shards,
+                answers -> onBarrierOn(answers, () -> directory.programs().live()));
     }
 
-    private void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
+    /** Q6: goes on with an earlier coordinator's cycle. It only polls, since a barrier that came on now would be too late for its reports. */
+    void resume() {
+        enter(Stage.BARRIER_ON);
+        ask(new GcCommand.Poll(), shards, answers -> onBarrierOn(answers, directory::awaitedReports));
+    }
+
+    private void onBarrierOn(Map<Integer, ShardGcStatus> answers, Supplier<int[]> listed) {
         for (ShardGcStatus answer : answers.values()) {
             if (!keepsBoundary(answer.boundary(), "shard " + answer.shard())) return;
             if (answer.phase() == Phase.BARRIER_ON) continue;
@@ -118,7 +132,7 @@ final class GcCycle {
         enter(Stage.ROOTS);
         // G2: only now. A program that joins later can hold only what it reads from shards whose barrier is on.
         confirm(() -> {
-            int[] programs = IntStream.of(directory.programs().live())
+            int[] programs = IntStream.of(listed.get())
                     .filter(program -> !boundary.lacksProgram(program))
                     .toArray();
             Writer question = new RootsMessage(number, boundary, shards).frame(new Writer(), Refs.DIRECTORY);
@@ -127,6 +141,21 @@ final class GcCycle {
             unreported = reports;
             overdue = new OverdueReports(directory, tracker, loop, shards, resendNs);
             reports.askAll();
+            traceIfAllReported();
+        });
+    }
+
+    /** Q6: lets a later coordinator go on with this cycle, if it is a full one that waits for reports. */
+    void offerToSuccessor() {
+        if (isOver || stage != Stage.ROOTS || !boundary.isNone() || unreported == null) return;
+        int[] awaited = unreported.toArray();
+        if (awaited.length <= MAX_HANDED_OVER) logAwaited(awaited);
+    }
+
+    private void logAwaited(int[] awaited) {
+        if (isLoggingAwaited || Arrays.equals(awaited, directory.awaitedReports())) return;
+        isLoggingAwaited = directory.awaitReports(awaited, () -> {
+            isLoggingAwaited = false;
             traceIfAllReported();
         });
     }
@@ -149,6 +178,9 @@ final class GcCycle {
         ExpiredPrograms fence = directory.programs();
         unreported.removeExpired(fence);
         if (!unreported.isEmpty()) return;
+        // Q6: the offer is withdrawn first, or two coordinators could each send a TRACE, with different fences.
+        logAwaited(new int[0]);
+        if (isLoggingAwaited) return;
         // Q4. Those that the opening cycle fences can never see a new object, so only later departures matter.
         if (opensBoundary()) directory.forgetDepartures();
         if (!boundary.isNone() && !directory.departuresKeptBoundary()) {

@@ -113,6 +113,11 @@ final class ShardStatusTracker {
         return sinceNs != null && isTooLong(loop.nanoTime() - sinceNs);
     }
 
+    /** Whether it has listened for so long that whoever has been silent throughout counts as such. */
+    boolean knowsWhoIsSilent() {
+        return isTooLong(loop.nanoTime() - awakeSinceNs - settings.resendNs());
+    }
+
     boolean isProgramSilent(int program) {
         return isTooLong(directory.silenceNs(program));
     }

@@ -26,7 +26,9 @@ class GcCoordinatorTest implements DirectoryView {
     private final SteppedLoop loop = new SteppedLoop(1);
     private final List<Long> completedInFull = new ArrayList<>();
     private final List<Long> boundaries = new ArrayList<>();
-    private final GcCoordinator coordinator;
+    private final BroadcastTree tree;
+    private GcCoordinator coordinator;
+    private int[] awaited = {};
     private ExpiredPrograms programs = new ExpiredPrograms(1, new int[] {1});
     private long cycle;
     private Phase phase = Phase.SWEPT;
@@ -39,7 +41,7 @@ class GcCoordinatorTest implements DirectoryView {
         });
         var shard = new ClusterMap.ShardEntry(1, nodes, true, 1 << 30);
         routes.update(new ClusterMap(1, 1, List.of(), nodes, List.of(shard), 1));
-        var tree = new BroadcastTree(1, loop, routes, CollectorSettings.DEFAULT, _ -> this::obey);
+        tree = new BroadcastTree(1, loop, routes, CollectorSettings.DEFAULT, _ -> this::obey);
         coordinator = new GcCoordinator(this, tree, loop, CollectorSettings.DEFAULT);
     }
 
@@ -71,6 +73,37 @@ class GcCoordinatorTest implements DirectoryView {
         assertEquals(waiting + 1, boundaries.getLast());
     }
 
+    @Test
+    void theNextCoordinatorGoesOnWaitingForTheSamePrograms() {
+        long waiting = stopWhileWaiting();
+        coordinator = new GcCoordinator(this, tree, loop, CollectorSettings.DEFAULT);
+        run(10);
+        assertEquals(Phase.BARRIER_ON, phase);
+
+        programs = new ExpiredPrograms(2, new int[] {2});
+        run(10);
+        assertEquals(List.of(waiting), completedInFull);
+    }
+
+    @Test
+    void butNotIfAShardsBarrierIsOff() {
+        long waiting = stopWhileWaiting();
+        phase = Phase.SWEPT;
+        programs = new ExpiredPrograms(2, new int[] {2});
+        coordinator = new GcCoordinator(this, tree, loop, CollectorSettings.DEFAULT);
+        run(10);
+        assertFalse(completedInFull.contains(waiting));
+    }
+
+    private long stopWhileWaiting() {
+        run(10);
+        coordinator.waitForSilentPrograms(true);
+        run(10);
+        coordinator.stop();
+        programs = new ExpiredPrograms(2, new int[] {1, 2});
+        return cycle;
+    }
+
     private void run(int seconds) {
         loop.run(seconds * SECOND, () -> {});
     }
@@ -78,6 +111,8 @@ class GcCoordinatorTest implements DirectoryView {
     private void obey(GcCommand command, Consumer<ShardGcStatus> reply) {
         if (command instanceof GcCommand.BarrierOn start)
             boundaries.add(start.boundary().id());
+        if (command instanceof GcCommand.Trace)
+            assertEquals(0, awaited.length, "Q6: no successor may send a TRACE too");
         phase = switch (command) {
             case GcCommand.BarrierOn _ -> Phase.BARRIER_ON;
             case GcCommand.Trace _ -> cycle == cycleToGiveUp ? Phase.GAVE_UP : Phase.TRACING;
@@ -118,6 +153,30 @@ class GcCoordinatorTest implements DirectoryView {
     @Override
     public void beginCycle(long highestSeen, OutageBoundary boundary, LongConsumer begun) {
         loop.schedule(0, () -> begun.accept(++cycle));
+    }
+
+    @Override
+    public OutageBoundary inheritedBoundary() {
+        return OutageBoundary.NONE;
+    }
+
+    @Override
+    public long latestCycle() {
+        return cycle;
+    }
+
+    @Override
+    public int[] awaitedReports() {
+        return awaited;
+    }
+
+    @Override
+    public boolean awaitReports(int[] programs, Runnable done) {
+        loop.schedule(0, () -> {
+            awaited = programs;
+            done.run();
+        });
+        return true;
     }
 
     @Override
