@@ -14,7 +14,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.driftwood.client.Stage.Sent;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
@@ -98,7 +97,6 @@ class RootReportTest {
 
     /** Promise 5. Whatever it makes before an acknowledgement comes stays alive, and the JVM must copy that in its pauses. */
     @Test
-    @KnownBug("report-pauses-program")
     void theirMarksDoNotPileUpAheadOfTheShard() {
         holdAMillion();
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -107,6 +105,15 @@ class RootReportTest {
         long bytes = threads.getCurrentThreadAllocatedBytes() - before;
         assertEquals(1_000_001, acknowledgeMarks().size());
         assertTrue(bytes < 4_000_000, "a report of 8 MB of references took " + bytes + " bytes before any answer");
+    }
+
+    @Test
+    void butASilentShardHoldsUpTheMarksForAnotherOnlyForAWhile() {
+        stage.lend(scope, id(3, 1));
+        holdAMillion();
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
+        stage.pass(5500);
+        assertTrue(stage.take(MessageType.MARK).stream().anyMatch(mark -> mark.group() == 3));
     }
 
     private void holdAMillion() {

@@ -22,6 +22,9 @@ public final class CycleState {
     /** As many references as a full outbox has. */
     private static final int MAX_TRANSIT_ROOM = Limit.OUTBOX_BYTES.max() / Long.BYTES;
 
+    /** With the outbox's, as many as eight of the widest objects have. */
+    private static final int MAX_PREPARED_ROOM = 2 << 20;
+
     private final Heap heap;
     private int maxRemoteSatb;
 
@@ -183,7 +186,13 @@ public final class CycleState {
 
     /** One more of the outbox's references is about to be enqueued. */
     void makeRoomForTransit() {
-        transitRoom = Math.min(MAX_TRANSIT_ROOM, transitRoom + 1);
+        if (transitRoom < MAX_TRANSIT_ROOM) transitRoom++;
+    }
+
+    /** X5, G11: takes the references of a wide prepared image, nulls and all. Like the outbox's, they bring their own room. */
+    public void enqueuePrepared(LongBuffer refs) {
+        transitRoom = Math.min(MAX_PREPARED_ROOM, transitRoom + refs.remaining());
+        if (hasRoomFor(refs.remaining())) unsortedCuts.addAll(refs);
     }
 
     void enqueueRemote(long ref) {

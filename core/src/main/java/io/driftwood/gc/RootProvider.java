@@ -1,11 +1,17 @@
 package io.driftwood.gc;
 
+import java.nio.LongBuffer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The rest of the shard, as its collector sees it. */
 public interface RootProvider {
-    /** The pins of what is in transit: migrations (T4), the outbox (X3) and prepared effects (X5). Some are remote. */
-    void forEachTransitPin(LongConsumer pin);
+    /**
+     * The pins of what is in transit: migrations (T4), the outbox (X3) and prepared effects (X5). Some are remote.
+     *
+     * @param unread G11: takes all the references of a prepared image that has many, nulls included
+     */
+    void forEachTransitPin(LongConsumer pin, Consumer<LongBuffer> unread);
 
     /** Begins a walk over the other pins: named roots and tickets. */
     PinWalk walkPins();

@@ -210,7 +210,7 @@ final class RequestHandler {
         ClientSession session = state.sessions.get(client.id);
         header.writing(session == null ? 0 : session.lastWrite, client.lastProposed);
         if (!toWrite) header.granting(readCredit.grant(client.readShare), readCredit.bottleneck());
-        else if (isHeldBack(client)) header.granting(1, Bottleneck.COLLECTOR);
+        else if (isAheadOfMarks(client)) header.granting(1, Bottleneck.COLLECTOR);
         else header.granting(writeCredit.grant(client.writeShare), writeCredit.bottleneck());
         header.knowing(state.roots.delegated.recalls());
         header.stamp(frame);
@@ -387,8 +387,7 @@ final class RequestHandler {
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
         if (session == null && !hasRoomForSession()) return;
-        if (!collector.admitsWrite(body.remaining())) return;
-        if (!isHeldBack(client) && propose(id, client, body)) client.lastProposed = number;
+        if (!isHeldBack(client, body) && propose(id, client, body)) client.lastProposed = number;
     }
 
     /** M2. A refusal would itself need a session, so the frame is dropped, and sent again. */
@@ -398,9 +397,15 @@ final class RequestHandler {
 
     /**
      * G9. A program that cuts references faster than their marks are answered would have every cycle given up. So its next
-     * frame is dropped, and sent again. Only for a while, since the marks may be for a shard that is down.
+     * flood is dropped, and sent again, as is anybody's large one. A frame that cuts few references never waits.
      */
-    private boolean isHeldBack(ClientConnection client) {
+    private boolean isHeldBack(ClientConnection client, Reader body) {
+        return (!collector.admitsWrite(body.remaining()) || isAheadOfMarks(client))
+                && CutEstimate.of(requestsOf(body, WriteMessage.HEAD_BYTES), state.heap) >= FLOOD_CUTS;
+    }
+
+    /** Only for a while, since the marks may be for a shard that is down. */
+    private boolean isAheadOfMarks(ClientConnection client) {
         if (!client.hasFlooded) return false;
         double fullness = state.collector.remoteSatbFullness();
         return fullness > BEHIND_FULLNESS && loop.nanoTime() - client.floodedNs < fullness * MAX_HOLD_NS;

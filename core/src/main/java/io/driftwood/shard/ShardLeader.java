@@ -358,6 +358,7 @@ final class ShardLeader {
         long endMs = Math.min(
                 ticket == null ? Long.MAX_VALUE : ticket.endMs(), lease == null ? Long.MAX_VALUE : lease.endMs());
         endMs = Math.min(endMs, state.pins.former.nextEndMs());
+        if (state.channels.leases.nextFenced() != null) endMs = state.clockMs - 1;
         if (endMs == Long.MAX_VALUE) return;
         long leftMs = Math.min(endMs + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
         if (leftMs <= 0) log.proposeClock();

@@ -24,7 +24,10 @@ import io.driftwood.shard.commit.TransactionParticipant;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
+import java.nio.LongBuffer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** All that a shard replicates. Only applying an entry changes it. */
 final class ShardState implements RootProvider {
@@ -163,19 +166,23 @@ final class ShardState implements RootProvider {
         return pins.new Walk();
     }
 
+    void forEachTransitPin(LongConsumer pin) {
+        forEachTransitPin(pin, null);
+    }
+
     @Override
-    public void forEachTransitPin(LongConsumer pin) {
+    public void forEachTransitPin(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
         outgoing.forEachPin(pin);
         incoming.forEachPin(pin);
         outbox.forEachPin(pin);
-        participant.forEachPin(pin);
+        participant.forEachPin(pin, protocol >= 10 ? unread : null);
     }
 
     @Override
     public void fenced(ExpiredPrograms fence) {
         sessions.fenced(fence);
         home.fenced(fence);
-        channels.fenced(fence);
+        channels.fenced(fence, protocol >= 10);
     }
 
     @Override
@@ -232,6 +239,7 @@ final class ShardState implements RootProvider {
         outbox.read(in);
         home.read(in);
         channels.leases.read(in);
+        channels.leases.noteFenced(collector::isFenced);
         if (hasSettings()) {
             adopt(ShardSettings.read(in));
             gaps.read(in);

@@ -1,11 +1,11 @@
 package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -162,9 +162,15 @@ class FloodedSatbQueueTest {
     }
 
     @Test
-    @KnownBug("write-held-after-clear")
     void soItDoesDuringAMark() {
         assertTrue(emptyArrays(true).send(Rig.allocation(new Writer())), "a write of one long is held back");
+    }
+
+    @Test
+    void butItsSmallWriteThatEmptiesAnotherArrayWaits() {
+        long array = new Client().object;
+        Writer request = new Writer().code(Op.EXPECT_TYPE).i64(array).u16(0);
+        assertFalse(emptyArrays(true).send(request.code(Op.SET_IMAGE).i64(array).i64(ObjectLayout.header(0, 0, 0, 0))));
     }
 
     @Test
@@ -173,7 +179,6 @@ class FloodedSatbQueueTest {
     }
 
     @Test
-    @KnownBug("bystander-write-held")
     void orMany() {
         assertTrue(bystanderWrites(17_500), "a write of 140 KB with no reference is held back");
     }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
@@ -22,6 +21,7 @@ import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -274,9 +274,26 @@ class LeasesTest {
     }
 
     @Test
-    @KnownBug("fence-stalls-shard")
     void soDoThoseOfAProgramThatExpires() {
+        rig.switchTo(10);
         assertEndInSlices(0, this::fenceHolder);
+    }
+
+    @Test
+    void andNoMessageIsLeasedUntilAllOfThoseAreBack() {
+        rig.switchTo(10);
+        send(LongStream.range(0, 2001).toArray());
+        lease(HOLDER, 2000, 0);
+        rig.leader
+                .gcCommandHandler()
+                .command(new GcCommand.Open(new ExpiredPrograms(HOLDER, new int[0])), _ -> rig.restartFollower());
+        assertEquals(Outcome.BUSY, outcome(RIVAL, leasing(4000, 0)));
+
+        pass(1);
+        assertEquals(0, rig.follower.leasedMessages());
+        assertEquals(
+                LongStream.range(0, 2001).boxed().toList(),
+                lease(RIVAL, 4000, 0).stream().map(Leased::number).toList());
     }
 
     /** Promise 5. To end 2,500 takes about a millisecond. */

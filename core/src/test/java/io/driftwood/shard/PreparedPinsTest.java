@@ -4,12 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,13 +32,24 @@ class PreparedPinsTest {
     }
 
     @Test
-    @KnownBug("prepared-pins-stall-shard")
     void veryManyAreLeftToSlices() {
         long sorted = sortedByTrace(200_000);
         assertTrue(sorted <= MAX_SORTED_AT_ONCE, "TRACE compared and queued " + sorted + " references, one by one");
     }
 
+    @Test
+    void andEveryOneOfThemIsMarked() {
+        sortedByTrace(1000);
+        rig.restartFollower();
+        rig.failOver();
+        rig.otherShard.frames.clear();
+        Set<Long> marked = new HashSet<>();
+        while (!rig.poll().passive()) marked.addAll(rig.acknowledgeMarks());
+        assertEquals(1000, marked.size());
+    }
+
     private long sortedByTrace(int width) {
+        rig.switchTo(10);
         long array = rig.allocate(new long[width]);
         Writer prepare = CommitRequests.prepare(1, 8000);
         CommitWriter.setImage(prepare, array).i64(ObjectLayout.header(0, width, 0, 0));

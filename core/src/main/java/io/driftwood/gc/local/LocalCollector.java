@@ -17,6 +17,7 @@ import io.driftwood.wire.RefWord;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.Writer;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -154,6 +155,12 @@ public final class LocalCollector implements Tracer.Policy {
         else abandonTrace();
     }
 
+    /** G11: the same for references that are only copied. Some may be null or remote. */
+    private void shadeAllLater(LongBuffer refs) {
+        if (postponed.size() + refs.remaining() <= MAX_POSTPONED) postponed.addAll(refs);
+        else abandonTrace();
+    }
+
     /** L6: edges are going unseen, and one of them may be this trace's only path to a live object. */
     public void abandonTrace() {
         if (stage == Stage.TRACING) hasMissedOne = true;
@@ -210,7 +217,7 @@ public final class LocalCollector implements Tracer.Policy {
         tracer.begin(roots.walkPins());
         batcher.begin(heap.words());
         for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
-        roots.forEachTransitPin(shade);
+        roots.forEachTransitPin(shade, this::shadeAllLater);
         return true;
     }
 

@@ -231,7 +231,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     /**
-     * G9. A large write may cut as many references as it brings, and enough of them at once would lose the cycle. So they wait
+     * G9. A large write may cut as many references as it brings, and enough of them at once would lose the cycle. So those that do wait
      * while the barrier's queues are long, unless that would be to wait for a silent shard.
      */
     public boolean admitsWrite(int bytes) {

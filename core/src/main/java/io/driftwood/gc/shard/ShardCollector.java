@@ -200,7 +200,7 @@ public final class ShardCollector {
                 if (trace.cycle() != state.cycle() || state.phase() != Phase.BARRIER_ON) return;
                 // G3. An expired program made no report, so from here on it must not store what it holds.
                 fence(trace.fence());
-                roots.forEachTransitPin(barrier::enqueueTransit);
+                roots.forEachTransitPin(barrier::enqueueTransit, state::enqueuePrepared);
                 // G7: the outbox's references may have overflowed the remote SATB queue.
                 if (state.phase() == Phase.GAVE_UP) return;
                 state.beginTracing();

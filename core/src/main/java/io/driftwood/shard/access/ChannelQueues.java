@@ -134,6 +134,8 @@ public final class ChannelQueues {
      */
     public void lease(long ref, int most, int holder, long endMs, Results results) {
         int channel = channel(ref);
+        // A fenced program's leases end in slices, and no message may pass those that have yet to come back.
+        if (leases.hasFenced(ref)) throw new RequestFailure(Outcome.BUSY);
         // X7: a prepared send may have been committed, and its program told so. Then the channel is not empty.
         if (heap.getLong(channel, LENGTH) == 0) locks.checkReadable(ref);
         Writer out = results.plain();
@@ -262,12 +264,22 @@ public final class ChannelQueues {
     }
 
     /** Between requests, as are the next two. */
-    public void fenced(ExpiredPrograms fence) {
-        for (CellLease lease : leases.heldByAnyOf(fence)) end(lease);
+    public void fenced(ExpiredPrograms fence, boolean inSlices) {
+        leases.noteFenced(fence::excludes);
+        endFencedLeases(inSlices ? LEASES_ENDED_PER_ENTRY : Integer.MAX_VALUE);
         mutator.finish();
     }
 
+    private void endFencedLeases(int most) {
+        for (int i = 0; i < most; i++) {
+            CellLease lease = leases.nextFenced();
+            if (lease == null) return;
+            end(lease);
+        }
+    }
+
     public void endLeasesDueBy(long clockMs) {
+        endFencedLeases(LEASES_ENDED_PER_ENTRY);
         for (int i = 0; i < LEASES_ENDED_PER_ENTRY; i++) {
             CellLease lease = leases.nextToEnd();
             if (lease == null || lease.endMs() >= clockMs) break;

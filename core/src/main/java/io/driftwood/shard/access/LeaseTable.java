@@ -2,15 +2,14 @@ package io.driftwood.shard.access;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
-import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +26,19 @@ public final class LeaseTable {
     private static final int CURSOR_BYTES = 2 * Long.BYTES;
 
     // M2: what each takes of the Java heap.
-    private static final int LEASE_ROW_BYTES = 184;
+    private static final int LEASE_ROW_BYTES = 224;
     private static final int CURSOR_ROW_BYTES = 104;
 
     private final TreeMap<Long, CellLease> byCell = new TreeMap<>();
     private final TreeSet<CellLease> byEnd =
             new TreeSet<>(Comparator.comparingLong(CellLease::endMs).thenComparingLong(CellLease::cell));
+    private final TreeSet<CellLease> byHolder = new TreeSet<>(Comparator.comparingInt(CellLease::holder)
+            .thenComparingLong(CellLease::channel)
+            .thenComparingLong(CellLease::cell));
     private final TreeMap<Integer, Integer> countByHolder = new TreeMap<>();
+
+    /** The fenced programs that have leases, and perhaps some that have none left. */
+    private final TreeSet<Integer> fencedHolders = new TreeSet<>();
 
     /** By channel: a cell that is leased, as all before it are. The search for a waiting message begins after it. */
     private final TreeMap<Long, Long> cursors = new TreeMap<>();
@@ -80,12 +85,14 @@ public final class LeaseTable {
     public void add(CellLease lease) {
         check(byCell.put(lease.cell(), lease) == null, "T2: a message has one lease at a time");
         if (lease.endMs() != NO_END) byEnd.add(lease);
+        byHolder.add(lease);
         countByHolder.merge(lease.holder(), 1, Integer::sum);
     }
 
     public void remove(CellLease lease) {
         check(lease.equals(byCell.remove(lease.cell())), "T2: a lease ends once");
         byEnd.remove(lease);
+        byHolder.remove(lease);
         countByHolder.computeIfPresent(lease.holder(), (_, count) -> count == 1 ? null : count - 1);
     }
 
@@ -102,11 +109,31 @@ public final class LeaseTable {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
-    List<CellLease> heldByAnyOf(ExpiredPrograms fence) {
-        if (countByHolder.tailMap(NOBODY, false).keySet().stream().noneMatch(fence::excludes)) return List.of();
-        return byCell.values().stream()
-                .filter(lease -> lease.holder() != NOBODY && fence.excludes(lease.holder()))
-                .toList();
+    public void noteFenced(IntPredicate isFenced) {
+        for (int holder : countByHolder.tailMap(NOBODY, false).keySet())
+            if (isFenced.test(holder)) fencedHolders.add(holder);
+    }
+
+    /** A lease whose holder has been fenced. Only between requests, since a rollback may bring one back. */
+    public @Nullable CellLease nextFenced() {
+        for (; !fencedHolders.isEmpty(); fencedHolders.pollFirst()) {
+            CellLease lease = firstOf(fencedHolders.first(), Long.MIN_VALUE);
+            if (lease != null) return lease;
+        }
+        return null;
+    }
+
+    boolean hasFenced(long channel) {
+        for (int holder : fencedHolders) {
+            CellLease lease = firstOf(holder, channel);
+            if (lease != null && lease.channel() == channel) return true;
+        }
+        return false;
+    }
+
+    private @Nullable CellLease firstOf(int holder, long leastChannel) {
+        CellLease lease = byHolder.ceiling(new CellLease(Long.MIN_VALUE, leastChannel, Refs.NULL, holder, NO_END));
+        return lease != null && lease.holder() == holder ? lease : null;
     }
 
     /** About what {@link #write} would take. It only reads counters. */

@@ -1,6 +1,7 @@
 package io.driftwood.shard.commit;
 
 import io.driftwood.gc.EdgeWriter;
+import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.Effects;
@@ -8,13 +9,18 @@ import io.driftwood.shard.access.ShardParts;
 import io.driftwood.shard.access.TableSearch;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
+import java.nio.LongBuffer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The second pass over a commit's {@link Effects}, at the home at once and at a participant on the decision. Nothing here can fail. */
 final class EffectWriter {
+    private static final int MAX_COMPARED_REFS = 256;
     private static final int MAX_IDLE_BYTES = 16 << 10;
 
     private final Heap heap;
@@ -87,8 +93,12 @@ final class EffectWriter {
             if (effects.kind(i) == Effects.Kind.ACKNOWLEDGE) channels.decideAcknowledgement(effects.value(i), false);
     }
 
-    /** The references that the effects will store, and the channels that they will change. */
-    void forEachRef(Effects effects, LongConsumer each) {
+    /**
+     * The references that the effects will store, and the channels that they will change.
+     *
+     * @param unread G11: takes those of a wide image. Null before version 10 of the protocol
+     */
+    void forEachRef(Effects effects, LongConsumer each, @Nullable Consumer<LongBuffer> unread) {
         for (int i = 0; i < effects.count(); i++) {
             long value = effects.value(i);
             switch (effects.kind(i)) {
@@ -96,7 +106,14 @@ final class EffectWriter {
                 case SET_REF, SET_ENTRY, INSERT_ENTRY -> {
                     if (value != Refs.NULL) each.accept(value);
                 }
-                case REPLACE -> edges.forEachNewRef(effects.target(i), effects.images(), (int) value, each);
+                case REPLACE -> {
+                    int refs = ObjectLayout.refs(Bytes.i64(effects.images(), (int) value));
+                    if (unread == null || refs <= MAX_COMPARED_REFS)
+                        edges.forEachNewRef(effects.target(i), effects.images(), (int) value, each);
+                    else
+                        unread.accept(
+                                ChunkedBuffer.longs(effects.images(), (int) value + ObjectLayout.refOffset(0), refs));
+                }
                 case SEND, ACKNOWLEDGE -> {
                     each.accept(effects.target(i));
                     each.accept(value);

@@ -11,7 +11,10 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import java.nio.LongBuffer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** This shard's side of transactions whose home is elsewhere: it takes in their new objects (X2), and their decisions (X5). */
 public final class TransactionParticipant {
@@ -45,8 +48,12 @@ public final class TransactionParticipant {
      * <p>These pins need no barrier when they go. Each trace takes all that there are at its first instant, and nobody can read one.
      * Those that come later are a program's stores, which neither trace has to see.
      */
+    public void forEachPin(LongConsumer pin, @Nullable Consumer<LongBuffer> unread) {
+        for (LockTable.Prepared prepared : locks.prepared()) writer.forEachRef(prepared.effects, pin, unread);
+    }
+
     public void forEachPin(LongConsumer pin) {
-        for (LockTable.Prepared prepared : locks.prepared()) writer.forEachRef(prepared.effects, pin);
+        forEachPin(pin, null);
     }
 
     /** Takes the body of a DELIVER frame, which was checked before it was logged. */

@@ -24,12 +24,14 @@ import io.driftwood.wire.SizeClasses;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ShardMarkMessage;
 import java.lang.management.ManagementFactory;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -236,7 +238,7 @@ final class MarkCost {
         }
 
         @Override
-        public void forEachTransitPin(LongConsumer pin) {}
+        public void forEachTransitPin(LongConsumer pin, Consumer<LongBuffer> unread) {}
 
         @Override
         public PinWalk walkPins() {
