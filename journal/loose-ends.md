@@ -20,11 +20,10 @@ gives another run once any schedule changes. Replay them at the commit that is n
 
 ## Since the new data path
 
-- **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced.
+- **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced. Such a queue overflows long before G9 acts, which takes a frame of 4,096 cuts. Production's holds two million, so that takes eight of the widest objects at once, or a silent shard. This is from reading.
 - **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
-- **The simulator seems to make no object with over 256 references.** That is how a bug that freed live objects passed its seeds, until it was found by reading (`68f4d004`).
 - **Frames that the queues between a node's loops drop** are not told to credit.
 - **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit. On a second reading, the net figure is exact for objects that are locked whole, since a decision makes all its changes at once. Only insertions into one table can together need a larger cell than each did alone. Such a table is at most about 32 KiB, and nothing fails at the limit but new work, so this was left.
 - **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
@@ -73,7 +72,6 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`, and **seed 266** ("the audit makes no progress", after a salvage) near `284f0825`. Later changes moved both schedules. Neither is traced.
 - **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumed. The test was wrong, and is mended. The planner waits only half a second for more nodes, and a plan that is made for four or five never becomes two trios. Run alone, it gave none in six of the eight orders of arrival.
 - **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
-- **A program's silences on either side of an outage of the directory now add up,** so it might expire though neither lasted a lease. This is from reading.
 - **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading. The copy must be held up on its way to a node that leads when it arrives. A fix needs each command to name the state that it was meant for, as `discard` does.
 - **MicroRaft logs what is thrown while it takes a ballot, and carries on.** From reading, that loses only a message: what our store and transport throw is thrown again by `Consensus.settle`, and a vote is sent only after it is recorded. To call its handlers directly would not reach the start of an election, which has a guard of its own.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.

@@ -1,6 +1,6 @@
 # fence-stalls-shard: all the message leases of expired programs end in one step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `ChannelQueues.fenced` ends all of their leases in one record, at about 0.4 µs each. `LeaseTable.heldByAnyOf` also walks everybody's leases if an expired program has even one.
 
-**Fix.** None yet. End a fenced holder's leases in slices, from an index by holder, as those that run out of time end. The fence already refuses the holder, so the delay is safe, but the messages' order must be kept. It changes what a log record does.
+**Fix.** From protocol 10 a fence ends 256 leases, and each entry's header 256 more, from an index by holder. The leader proposes empty entries until none is left. Meanwhile a lease on such a channel is answered as busy, and the client tries again, so no message passes one that has yet to come back. The list of fenced holders is derived from the fence, so checkpoints are unchanged.
 
-**Tests.** `LeasesTest.soDoThoseOfAProgramThatExpires`, which is expected to fail. In the one before it the leases run out of time, and it passes.
+**Tests.** `LeasesTest.soDoThoseOfAProgramThatExpires` fails without the fix. `andNoMessageIsLeasedUntilAllOfThoseAreBack` has the planted bug `lease-passes-fenced`. The script gave no verdict, since the machine was too noisy. The leader's longest slice in its seven rounds took 0.8 to 3.0 ms of processor time.
 
-**Cost.** None.
+**Cost.** A lease counts for 224 bytes of a shard's tables, and not 184. Receivers of a channel wait while its leases come back.

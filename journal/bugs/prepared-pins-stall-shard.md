@@ -1,6 +1,6 @@
 # prepared-pins-stall-shard: a cycle takes all of a wide prepared image's references in one step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,8 @@
 
 **Cause.** TRACE takes every prepared transaction's pins at once (`ShardCollector.obey`). For a new image, `EdgeWriter.forEachNewRef` compares each field with the old one. A local collection begins in the same way.
 
-**Fix.** None yet. Copy a wide prepared image's references unread to the unsorted cuts, as G11 does, and have a local pass wait for the decision.
+**Fix.** From protocol 10, TRACE copies all the references of a prepared image with over 256 to the unsorted cuts, unread (G11). A local pass copies them to its own queue, and gives up if that is full. Each takes every reference that it took before, and some that the object has already. The queue's bound grows by what is copied, up to two million, as it does for the outbox.
 
-**Tests.** `PreparedPinsTest.veryManyAreLeftToSlices`, which is expected to fail. It counts what TRACE sorts one by one, and can't see the comparisons, so a fix must also be timed. It does not cover the local pass.
+**Tests.** `PreparedPinsTest.veryManyAreLeftToSlices` fails without the fix. `andEveryOneOfThemIsMarked` has the planted bug `wide-prepare-pins-nothing`. Neither covers the local pass. The script passes, with 3.0 ms.
 
-**Cost.** None.
+**Cost.** A wide image that changes few references now has all of them marked. Over four million prepared references on one shard at TRACE lose that cycle. Very many narrow images are still compared in one step, which was not timed.

@@ -1,6 +1,6 @@
 # restart-ages-outage-garbage: a new coordinator keeps all that was allocated earlier in an outage
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A new `GcCoordinator` begins with no outage boundary, and so opens another, though the directory and the shards still have the old one.
 
-**Fix.** None yet. Begin with the directory's boundary, if its opening cycle ended. Q4 already abandons a cycle if a party has forgotten it. Two things stand in the way. A new coordinator does not yet know who is silent, and a full cycle makes the shards drop the boundary. And `departuresKeptBoundary` does not outlive a term, though safety rests on it.
+**Fix.** Rule Q7. The directory's replicated state now says whether every present program that has gone since the boundary was logged has named it. That is stricter than what a coordinator asks within its term. A second cycle under a boundary proves that its opening ended. With both, a successor knows all that its predecessor's safety rested on, since the rest of Q4 is kept by the shards and programs and asked in each cycle. It begins no cycle until it has listened for long enough to know who is silent.
 
-**Tests.** `GarbageInAnOutageTest.evenIfItIsTheCoordinator`, which is expected to fail. The one before it restarts another node, and passes.
+**Tests.** `GarbageInAnOutageTest.evenIfItIsTheCoordinator` fails without the fix, and the script passes with it. `CycleHandoverTest` has the planted bug `broken-boundary-inherited`.
 
-**Cost.** None.
+**Cost.** It needs protocol 10. In an outage, a new coordinator's first cycle begins after 2.2 s. A boundary is not inherited if a present program expired while it was being opened.

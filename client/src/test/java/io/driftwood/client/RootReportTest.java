@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
@@ -114,6 +115,18 @@ class RootReportTest {
         ask(1, OutageBoundary.NONE, 1, 2, 3);
         stage.pass(5500);
         assertTrue(stage.take(MessageType.MARK).stream().anyMatch(mark -> mark.group() == 3));
+    }
+
+    @Test
+    @KnownBug("report-pauses-program")
+    void norIfTheReportTakesLong() {
+        holdAMillion();
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        stage.pass(5500);
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        assertTrue(bytes < 4_000_000, "a slow report took " + bytes + " more bytes before any answer");
     }
 
     private void holdAMillion() {

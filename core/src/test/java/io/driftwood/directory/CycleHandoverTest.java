@@ -17,9 +17,7 @@ class CycleHandoverTest {
     private final DirectoryState state = new DirectoryState();
 
     private void openBoundary(int protocol) {
-        ClusterMap map = new ClusterMap(
-                        1, 1, List.of(new ClusterMap.NodeEntry(1, "a:1", "a")), new int[] {1}, List.of(), 0)
-                .withProtocol(protocol);
+        ClusterMap map = new ClusterMap(0, 1, List.of(), new int[] {1}, List.of(), 0).withProtocol(protocol);
         state.apply(new DirectoryRecord.AdoptCluster(new ClusterIdentity(new byte[32], map)));
         for (int nonce = 1; nonce <= 2; nonce++)
             state.apply(new DirectoryRecord.AddProgram(nonce, "", 0, protocol, LeaseRange.NEVER));

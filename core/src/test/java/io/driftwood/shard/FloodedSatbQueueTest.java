@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -104,6 +105,14 @@ class FloodedSatbQueueTest {
         assertEquals(Phase.BARRIER_ON, rig.poll().phase());
         step(Integer.MAX_VALUE);
         assertEquals(30 * WIDTH, acknowledged.nextClearBit(0));
+    }
+
+    @Test
+    @KnownBug("wide-writes-wait")
+    void aBurstThatTheQueueHasRoomForDoesNotWait() {
+        Client writer = new Client();
+        rig.barrierOn(1);
+        for (int writes = 0; writes < 5; writes++) assertTrue(writer.replaceAll(), "held back after " + writes);
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,23 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
     }
 
     @Test
+    @KnownBug("outage-passes-its-bound")
+    void andIfTheyAreReplacedBeforeTheSilenceIsNoticed() {
+        IntStream.range(0, LIVE).forEach(this::replace);
+        cutOffTheIdleProgram();
+        try (Scope scope = heap.scope()) {
+            AsyncScope calls = scope.async();
+            await(CompletableFuture.allOf(IntStream.range(0, 2 * LIVE)
+                            .mapToObj(step -> calls.allocate(Place.onShard(2), Draft.of(0, 1, 0, 0))
+                                    .thenCompose(made -> calls.setRef(book, step % LIVE, made)))
+                            .toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> true));
+        }
+        for (int cycle = 0; cycle < 3; cycle++) collect();
+        assertTrue(stored() < 2.5 * LIVE, stored() + " objects are stored for " + LIVE + " live ones");
+    }
+
+    @Test
     void soDoesAQueueThatClearsTheLinkOfWhatItRemoves() {
         assertWithinBound(place -> enqueue(place, true), true);
     }
@@ -132,9 +150,13 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
     }
 
     private void beginOutage() {
+        cutOffTheIdleProgram();
+        collect();
+    }
+
+    private void cutOffTheIdleProgram() {
         SimulatedHost idle = net.host("program-2:7000");
         var _ = net.cut((from, to) -> from == idle || to == idle);
-        collect();
     }
 
     private void collect() {
