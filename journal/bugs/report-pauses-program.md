@@ -8,8 +8,10 @@
 
 **Cause.** The scan is sliced, but does not wait for its marks to be sent. `ShardReport.add` queues batches without bound while two are in flight, and each grows by doubling. What is still queued must be copied in the JVM's pauses. A million handles take 16 MB before any answer.
 
-**Fix.** The scan waits while 262,144 marks are unsent, and a batch that follows a full one is made at its full size. An earlier trial that paused the scan without limit was not kept, since one slow shard would stop it for all, and a late report ends a lease. So the scan waits only in a report's first 5 s. After that, marks pile up as before, and that part is open. A cursor for each shard, or a wider window, is left to try.
+**Fix.** None yet. Pause the scan while a few batches wait, and use the batches again. The test passed in a trial that paused the scan. That was not kept, since one slow shard would then stop the scan for all, and released scopes stay listed until it has passed them.
 
-**Tests.** `RootReportTest.theirMarksDoNotPileUpAheadOfTheShard` fails without the fix. `norIfTheReportTakesLong` is expected to fail. The script ran out of time in two runs, on a crowded machine. That slower reports had a part in that is not ruled out.
+A second attempt paused the scan while 262,144 marks were unsent, and only in a report's first 5 s. The test passed. But the script ran out of its time in both runs, where the last release finished in 142 s, at another time on a crowded machine. Slower reports are a likely cause, so it was taken out again. A cursor for each shard, or a wider window, is left to try.
 
-**Cost.** A report of millions of handles can take up to 5 s longer.
+**Tests.** `RootReportTest.theirMarksDoNotPileUpAheadOfTheShard`, which is expected to fail. It counts the bytes that its thread allocates.
+
+**Cost.** None.

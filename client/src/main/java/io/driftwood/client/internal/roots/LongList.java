@@ -4,16 +4,8 @@ import java.util.Arrays;
 
 /** A growing list of longs. */
 final class LongList {
-    private long[] values;
+    private long[] values = {};
     private int size;
-
-    LongList() {
-        this(0);
-    }
-
-    LongList(int capacity) {
-        values = new long[capacity];
-    }
 
     int size() {
         return size;

@@ -33,12 +33,6 @@ public final class RootReport implements RootTable.Scanner {
     /** What a tick of the sessions may send. */
     private static final int LONE_BATCH_BURST = 10;
 
-    /** Promise 5: the JVM copies unsent marks in its pauses, so the scan waits while there are so many. */
-    private static final int MAX_UNSENT_MARKS = 1 << 18;
-
-    /** But only in the first part of a report. A slow shard holds up the marks for all others, and a late report ends a lease (T3). */
-    private static final long PATIENCE_NS = 5_000_000_000L;
-
     final ProgramLoop loop;
     private final JointReport joint;
     private final RootTable table;
@@ -54,8 +48,6 @@ public final class RootReport implements RootTable.Scanner {
     /** The scan, the frames that were outstanding, and the batches of marks that are not acknowledged. */
     private int awaited;
 
-    private long unsentMarks;
-    private long begunNs;
     private boolean markingReply;
     private long loneBatchesPaidToNs;
 
@@ -101,8 +93,6 @@ public final class RootReport implements RootTable.Scanner {
         for (int shard : shards) present.set(shard & 0xFFFF);
         marked = new RefFilter(12);
         awaited = 1;
-        unsentMarks = 0;
-        begunNs = loop.now();
         for (ShardReport part : parts.all()) {
             part.clear();
             ShardSession session = part.session;
@@ -119,18 +109,8 @@ public final class RootReport implements RootTable.Scanner {
     @Override
     public void visit(long ref) {
         int shard = Refs.shard(ref);
-        if (!present.get(shard) || marked == null || !marked.add(ref)) return;
-        unsentMarks++;
-        partFor(shard).add(ref);
-    }
-
-    void sent(int marks) {
-        unsentMarks -= marks;
-    }
-
-    @Override
-    public boolean isBehind() {
-        return unsentMarks >= MAX_UNSENT_MARKS && loop.now() - begunNs < PATIENCE_NS;
+        if (present.get(shard) && marked != null && marked.add(ref))
+            partFor(shard).add(ref);
     }
 
     /** A program may hold an object of a shard that it has never talked to. Opening the session makes its part. */

@@ -36,11 +36,6 @@ final class RootTable {
 
         void finished();
 
-        /** Whether the scan should wait for now. It is asked again in every turn. */
-        default boolean isBehind() {
-            return false;
-        }
-
         /** Another scan has taken its place. */
         default void abandoned() {}
     }
@@ -116,7 +111,7 @@ final class RootTable {
         Scanner visitor = scanner;
         long left = Math.max(SLICE, WORK_PER_HOLDER * addedSinceSlice);
         addedSinceSlice = 0;
-        if (visitor == null || visitor.isBehind()) return false;
+        if (visitor == null) return false;
         for (RootHolder holder = cursor; holder != null; holder = cursor) {
             boolean wasHeld = !holder.released || holder.releasedIn == scan;
             for (; wasHeld && index < holder.size(); index++) {

@@ -32,17 +32,13 @@ final class ShardReport implements SessionListener {
     private long lastToken;
 
     private static final class MarkBatch {
-        final LongList refs;
+        final LongList refs = new LongList();
         long token;
         long sentNs;
         int sendings;
 
         @Nullable
         Link sentTo;
-
-        MarkBatch(int capacity) {
-            refs = new LongList(capacity);
-        }
     }
 
     ShardReport(ProgramLoop loop, MessageEncoder encoder, RootReport report, ShardSession session) {
@@ -55,7 +51,7 @@ final class ShardReport implements SessionListener {
 
     void add(long ref) {
         if (waiting.isEmpty() || waiting.getLast().refs.size() == BATCH) {
-            waiting.add(new MarkBatch(waiting.isEmpty() ? 0 : BATCH));
+            waiting.add(new MarkBatch());
             report.awaitOneMore();
             session.wake();
         }
@@ -96,7 +92,6 @@ final class ShardReport implements SessionListener {
             MarkBatch batch = waiting.remove();
             batch.token = ++lastToken;
             inFlight.add(batch);
-            report.sent(batch.refs.size());
             send(batch, leader);
         }
     }
