@@ -11,11 +11,13 @@ import org.springframework.test.context.MergedContextConfiguration;
 final class TestContextGuard implements ContextCustomizerFactory {
     @Override
     public ContextCustomizer createContextCustomizer(Class<?> test, List<ContextConfigurationAttributes> attributes) {
-        return new RefuseOtherClusters();
+        return RefuseOtherClusters.INSTANCE;
     }
 
-    /** All are equal, so that tests still share their contexts. */
-    private record RefuseOtherClusters() implements ContextCustomizer {
+    /** There is only one, so that tests still share their contexts. */
+    private enum RefuseOtherClusters implements ContextCustomizer {
+        INSTANCE;
+
         @Override
         public void customizeContext(ConfigurableApplicationContext context, MergedContextConfiguration merged) {
             context.addBeanFactoryPostProcessor(beans -> {
