@@ -210,6 +210,7 @@ final class Interpreter {
     private int finish() {
         hasConflict = false;
         ignoresClaims = false;
+        state.claims.heedsOnlyFirm = false;
         operands.reset();
         int rowBytes = state.hasSettings() ? WORK_BYTES_PER_ROW * mutator.changedRows() : 0;
         return rowBytes + mutator.finish() + earlier.takeWorkBytes();
@@ -295,7 +296,10 @@ final class Interpreter {
             case MIGRATE -> results.plain().i64(migrate(first, withoutAdds(mutator.movable(operands.target(in)))));
             case PUTS -> throw new RequestFailure("only a commit has puts");
             case CLAIM -> claim(new TransactionId(program, in.i64()), in.i64(), in.u16());
-            case IGNORE_CLAIMS -> ignoresClaims = true;
+            case IGNORE_CLAIMS -> {
+                ignoresClaims = state.claims.heedsOnlyFirm || state.protocol < ClaimedUse.FIRM_SINCE_PROTOCOL;
+                state.claims.heedsOnlyFirm = true;
+            }
             default -> throw new AssertionError(op);
         }
     }
@@ -509,6 +513,7 @@ final class Interpreter {
 
     private void claim(TransactionId id, long timestamp, int lifeMs) {
         countChangedRow();
+        boolean isFirm = lifeMs == ClaimedUse.FIRM && state.protocol >= ClaimedUse.FIRM_SINCE_PROTOCOL;
         ClaimTable claims = state.claims;
         SortedMap<Long, ClaimedUse> objects = ClaimTable.readObjects(in);
         ClaimTable.Claim old = claims.remove(id);
@@ -520,9 +525,11 @@ final class Interpreter {
                 * (objects.size() + (old == null ? 0 : old.objects().size())));
         long endMs = state.clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
         var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
+        long proposed = claim.timestamp();
+        if (isFirm) claim = claim.firm();
         claims.checkRoomFor(claim, state.space);
         claims.add(claim);
         mutator.charge(WORK_BYTES_PER_CLAIM * claims.rivals(claim));
-        results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));
+        results.plain().i64(proposed).i32(claims.turnsBefore(claim));
     }
 }

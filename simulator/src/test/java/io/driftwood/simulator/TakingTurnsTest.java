@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Scope;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +31,6 @@ class TakingTurnsTest {
     }
 
     @Test
-    @KnownBug("starved-by-plain-writes")
     void andBesideAddsToItsOwn() {
         assertCommitsBesideAddsTo(0);
     }
@@ -73,6 +71,22 @@ class TakingTurnsTest {
         scene.runFor(6);
         int most = attempts.stream().mapToInt(AtomicInteger::get).max().orElseThrow();
         assertTrue(most <= 12, "a transaction made " + most + " attempts");
+    }
+
+    @Test
+    void aStandingQueueAndAStreamOfPlainAddsBothGetThrough() {
+        Calls adds = adds(0);
+        adds.atRate(100);
+        List<Calls> rivals = new ArrayList<>();
+        for (int i = 0; i < 16; i++) {
+            Program program = scene.new Program("rival-" + i, 1);
+            rivals.add(scene.new Calls(program, _ -> increment(program, 20 * MS, new AtomicInteger())));
+            rivals.getLast().by(1, 0);
+        }
+        scene.runFor(10);
+        for (Calls rival : rivals)
+            assertTrue(rival.done() >= 3 && rival.refused + rival.unknown == 0, rivals::toString);
+        assertEquals(0, adds.refused + adds.unknown, adds::toString);
     }
 
     private Calls adds(int cell) {

@@ -11,6 +11,11 @@ public record ClaimedUse(boolean writes, int longsRead, int longsAdded) {
     /** Fields that are this far apart count as one, which can only make a claimant wait when it need not. */
     public static final int BITS = 16;
 
+    /** In place of a claim's life: the longest, and while it lasts, one {@link Op#IGNORE_CLAIMS} does not get a write past it. */
+    public static final int FIRM = 0xFFFF;
+
+    public static final int FIRM_SINCE_PROTOCOL = 10;
+
     private static final int ALL = (1 << BITS) - 1;
 
     public static final ClaimedUse READ = new ClaimedUse(false, ALL, 0);

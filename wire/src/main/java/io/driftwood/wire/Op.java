@@ -145,7 +145,7 @@ public enum Op implements Coded {
      * See {@link ClaimedUse}.
      */
     CLAIM(44, Access.WRITES),
-    /** {@code ->}. The rest of the request may write objects that are claimed. */
+    /** {@code ->}. The rest of the request may write objects that are claimed. It takes two if a claim is {@link ClaimedUse#FIRM firm}. */
     IGNORE_CLAIMS(45, Access.WRITES),
     /** {@code name:string ref ->}. Null removes the root. */
     SET_ROOT(54, Access.WRITES),

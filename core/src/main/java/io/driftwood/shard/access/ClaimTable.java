@@ -38,7 +38,12 @@ public final class ClaimTable {
 
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
-    public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, ClaimedUse> objects) {}
+    public record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, ClaimedUse> objects) {
+        /** It goes before all that are not firm, in the same order. Only its timestamp says so, by being negative. */
+        public Claim firm() {
+            return new Claim(id, Long.MIN_VALUE + timestamp, endMs, objects);
+        }
+    }
 
     private static final Comparator<Claim> BY_TURN =
             Comparator.comparingLong(Claim::timestamp).thenComparing(Claim::id);
@@ -49,6 +54,9 @@ public final class ClaimTable {
     private final Map<Long, Queue> queues = new HashMap<>();
 
     private int count;
+
+    /** Whether the request that is running has given way for long enough, and now heeds only a firm claim. */
+    public boolean heedsOnlyFirm;
 
     /** The claims on one object. It counts their uses, so that to check a request costs the same however many wait. */
     private static final class Queue {
@@ -90,7 +98,8 @@ public final class ClaimTable {
     /** X10: in the same way, adders would keep out a reader of their field, and its readers an adder. */
     public void checkFreeFor(long object, ClaimedUse use) {
         Queue queue = count == 0 ? null : queues.get(object);
-        if (queue != null && queue.wanted.clashesWith(use)) throw claimed;
+        if (queue == null || !queue.wanted.clashesWith(use)) return;
+        if (!heedsOnlyFirm || queue.claims.first().timestamp() < 0) throw claimed;
     }
 
     public void checkFreeToWriteKey(long table, byte[] key, int at, int length) {

@@ -13,6 +13,7 @@ import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Request.Use;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
@@ -39,6 +40,8 @@ public final class Dispatcher implements OutcomeHandler {
 
     private static final long BRISK_POLL_NS = 12 * MS;
     private static final long MAX_GIVING_WAY_NS = 250 * MS;
+    /** Enough for a firm turn that begins just as a call has given way for that long. */
+    private static final long MAX_GIVING_WAY_TO_FIRM_NS = MAX_GIVING_WAY_NS + Limit.CLAIM_MS.max() * MS;
     /** X9. Most locks are gone within so many tries, and a claim would only hold others up. */
     private static final int TRIES_BEFORE_CLAIMING = 3;
 
@@ -525,8 +528,11 @@ public final class Dispatcher implements OutcomeHandler {
             decline(request, Outcome.CLAIMED);
             return;
         }
-        long patienceNs = Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4);
-        if (waiting.containsKey(request) || loop.now() - request.startNs > patienceNs) request.ignoreClaims();
+        long timeoutNs = request.deadlineNs - request.startNs;
+        long waitedNs = loop.now() - request.startNs;
+        if (waitedNs > Math.min(MAX_GIVING_WAY_TO_FIRM_NS, timeoutNs / 2)) request.ignoreClaims(2);
+        else if (waitedNs > Math.min(MAX_GIVING_WAY_NS, timeoutNs / 4) || waiting.containsKey(request))
+            request.ignoreClaims(1);
         retryAfterMove(request, shard, "transactions are queueing for the object");
     }
 

@@ -63,6 +63,7 @@ public abstract class Request {
     long deadlineNs;
     long nextHintSearchNs;
     int retries;
+    private byte claimsIgnored;
 
     /** The rank of the first lock that it has met, or 0. */
     long firstLockRank;
@@ -241,6 +242,11 @@ public abstract class Request {
         for (int i = 1; i < count; i++) uses[i] -= visitBytes << 2;
         where = Where.ANYWHERE;
         mayLeaveNeighbour = false;
+    }
+
+    /** X9: once for ordinary claims, and twice for firm ones too. */
+    final void ignoreClaims(int times) {
+        for (; claimsIgnored < times; claimsIgnored++) ignoreClaims();
     }
 
     /** X9: from now on it may write claimed objects. */

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *       waits for its turn there. So, at once, does one whose loop has lately found a long queue there.
  *       By step 1, each loop has only one claimant for a field.
  *   <li>A shard wakes it as the one before it leaves. If that is lost, it learns of its turn when it renews its claim.
+ *   <li>Plain writes that have given way for a while go ahead even so. One that loses in its turn claims firmly, and they wait for that turn too.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -160,6 +161,10 @@ public final class Contention {
         private long timestamp;
 
         private boolean hasHandedOn;
+        private boolean ranInTurn;
+
+        /** Step 6. Never twice running, since the plain writes that have waited must get in too. */
+        private boolean isFirm;
 
         private int conflicts;
 
@@ -209,6 +214,7 @@ public final class Contention {
             attemptNs = tookNs;
             conflict = why;
             caller = next;
+            isFirm = ranInTurn && !isFirm;
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
             if (lost != null) {
@@ -373,6 +379,7 @@ public final class Contention {
                 return;
             }
             keepTurn();
+            ranInTurn = hasTurn();
             if (!next.done(null)) leave();
         }
 
@@ -415,7 +422,9 @@ public final class Contention {
                 keepTurn();
                 byShard.forEach((shard, there) -> {
                     if (round == this)
-                        dispatcher.submit(new PartOfRound(this, shard, there, lifeMs()), deadlineNs.getAsLong());
+                        dispatcher.submit(
+                                new PartOfRound(this, shard, there, isFirm ? ClaimedUse.FIRM : lifeMs()),
+                                deadlineNs.getAsLong());
                 });
             }
 
