@@ -82,7 +82,6 @@ class OthersLocksTest {
     }
 
     @Test
-    @KnownBug("killed-loader-keeps-locks")
     void soTheyAreIfItHasABacklog() {
         assertLocksGoSoon(30_000);
     }

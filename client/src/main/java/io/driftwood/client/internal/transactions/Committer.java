@@ -41,6 +41,9 @@ public final class Committer {
     /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
     private static final int ROUNDS_OF_PATIENCE = 3;
 
+    /** Promise 19: a slow round may only have waited in the program's own queue, so it takes aborts to earn more than this. */
+    private static final int MAX_UNPROVEN_PATIENCE_MS = 2 * MIN_PATIENCE_MS;
+
     private static final long ABORT_NS = 5000 * MS;
     private static final int LIKELY_HEAD_BYTES = 16;
     private static final CallFailure CLOSED = new CallFailure(Kind.CLOSED, "the transaction's scope has closed");
@@ -146,8 +149,8 @@ public final class Committer {
     }
 
     private int patienceMs() {
-        return (int) Math.min(
-                MAX_PATIENCE_MS, Math.max(patienceMs, ROUNDS_OF_PATIENCE * Math.min(roundNs[0], roundNs[1]) / MS));
+        long byRoundsMs = ROUNDS_OF_PATIENCE * Math.min(roundNs[0], roundNs[1]) / MS;
+        return (int) Math.max(patienceMs, Math.min(MAX_UNPROVEN_PATIENCE_MS, byRoundsMs));
     }
 
     private void noteRound(long tookNs) {
