@@ -10,7 +10,7 @@
 
 **Fix.** None yet. In commit e18ca937 a leased message kept its room, and a commit was credited with the messages that it acknowledged in the same channel. That held the bound, but stopped channels in three ways: [dead-consumer-keeps-room](dead-consumer-keeps-room.md), [commit-waits-for-its-own-room](commit-waits-for-its-own-room.md) and [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md). Those are worse than a long queue, so it was undone.
 
-Any leased message may come back, and none may be dropped. So every rule that holds the bound must keep the room of a dead program's leases until they end. A fix has first to give the leases of plain receives a short time, and renew them.
+Any leased message may come back, and none may be dropped. So every rule that holds the bound must keep the room of a dead program's leases until they end. To count only timed leases would spare a dead program's plain receives, but not a program that leases a full channel's messages and sends to it before it acknowledges them. That works in the last release. Its send must either wait, and so fail, or be let in, and then the release of those leases passes the capacity. So no rule passes both the test below and `aLeaseThatNobodyEndsHoldsUpNoSend`.
 
 **Tests.** `MessagesTest.messagesThatComeBackLeaveAChannelWithinItsCapacity` is expected to fail.
 

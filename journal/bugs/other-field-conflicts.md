@@ -8,7 +8,7 @@
 
 **Cause.** A prepared write locks its whole object (`Edits`), and any shared lock keeps out a write to any field (`Mutator.movable`). Claims to write are for whole objects too. So a reader of one field is spared only by adds to the others, or by writes at the home.
 
-**Fix.** None yet. Lock and claim single longs and references for writing, as is done for adds. It changes what a log record does.
+**Fix.** None yet. One attempt had `transactOnce` wait for its turn and send the same commit again, whenever it had met only a lock or a claim. The test passed. But a shard does not say which field a lock is for, so the call also waited for a stalled rival for the same field, where it now fails at once. Two tests of `CommitSceneTest` require that, so it was not kept. What is left is to lock and claim single longs and references for writing, as is done for adds. It changes what a log record does.
 
 **Tests.** `OthersLocksTest.norWithAWriteOfAnother`, which is expected to fail. The one before it adds to the other field, and passes.
 
