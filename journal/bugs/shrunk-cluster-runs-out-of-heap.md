@@ -12,4 +12,4 @@
 
 **Tests.** `TableSpaceTest` and `CrowdedRestartTest`. The script passes, once its own client says version 10 in its hello.
 
-**Cost.** On a crowded node, fewer large transactions can be prepared at once. One that is larger than the shard's whole share is refused until the cluster has more memory.
+**Cost.** On a crowded node, fewer large transactions can be prepared at once. One that was larger than the shard's whole share [was refused for good](finish-upgrade-bars-transaction.md), at first.

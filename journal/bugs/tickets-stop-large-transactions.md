@@ -12,6 +12,8 @@
 
 To hold room back from tickets and leases was weighed, but two tokens could then take all that was left. To admit any one transaction would double what a crowded node's tables can take.
 
+The overdraft [was not enough, and has been replaced](finish-upgrade-bars-transaction.md).
+
 **Tests.** `TableSpaceTest.ticketsLeaveRoomForOneLargeTransactionAtATime`, which failed without the fix.
 
 **Cost.** A small node's tables can take 192 MiB where its share is 128, if every shard has such a transaction prepared at once.

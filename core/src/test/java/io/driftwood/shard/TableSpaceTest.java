@@ -15,6 +15,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,8 +141,34 @@ class TableSpaceTest {
             fill(() -> request(Work.TICKET));
         }
         assertEquals(Outcome.OK, run(prepare(Rig.OTHER_SHARD, 4000)));
-        assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME, 1)));
+        assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME, 4000)));
         assertTrue(rig.follower.tableBytes() <= 1.5 * (shareMib << 20));
+    }
+
+    @Test
+    void oneTransactionOfAnySizeIsPreparedBesideAllTheSmallOnesThatFit() {
+        crowd(1 << 20);
+        fill(() -> prepare(Rig.OTHER_SHARD, 1));
+        fill(() -> prepare(LIVE_HOME, 1));
+        assertEquals(Outcome.OK, run(prepare(Rig.OTHER_SHARD, 4000)));
+        long large = numbers;
+        rig.restartFollower();
+        rig.failOver();
+        assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME + 1, 3999)));
+        assertEquals(Outcome.BUSY, run(prepare(LIVE_HOME + 1, 4001)));
+        rig.results(CommitRequests.abort(large));
+        assertEquals(Outcome.OK, run(prepare(LIVE_HOME, 4000)));
+    }
+
+    @Test
+    void aLargeTransactionThatIsNeverDecidedLeavesTheShareToOtherHomes() {
+        int shareBytes = 1 << 20;
+        crowd(shareBytes);
+        assertEquals(Outcome.OK, run(prepare(Rig.OTHER_SHARD, 1500)));
+        long withLargeBytes = rig.follower.tableBytes();
+        assertTrue(fill(() -> prepare(LIVE_HOME, 1)) > 300);
+        IntStream.range(LIVE_HOME, SHARDS).forEach(home -> fill(() -> prepare(home, 1)));
+        assertTrue(rig.follower.tableBytes() <= withLargeBytes + shareBytes);
     }
 
     @Test

@@ -57,6 +57,9 @@ public final class LockTable {
     private int largeBytes;
     private long reservedBytes;
 
+    /** What each transaction counts for in the {@link TableSpace}. */
+    private final SortedLongs sizes = new SortedLongs();
+
     private final Map<Integer, Load> byHome = new TreeMap<>();
 
     /** What the transactions of one home hold. */
@@ -248,16 +251,26 @@ public final class LockTable {
      * much as it has, and the outage does not spread to the transactions of other homes.
      */
     public void checkShareFor(Prepared owner, TableSpace space) {
-        space.checkRoom(Table.PREPARED, owner.tableBytes());
+        long largestBytes = sizes.isEmpty() ? 0 : sizes.last();
+        long beforeBytes = chargedBytes(tableBytes(), largestBytes, space);
+        long afterBytes =
+                chargedBytes(tableBytes() + owner.tableBytes(), Math.max(largestBytes, owner.tableBytes()), space);
+        long mostBytes = space.mostBytes(Table.PREPARED);
+        if (afterBytes > Math.max(beforeBytes, mostBytes)) throw Table.PREPARED.full();
         Load held = byHome.get(owner.home);
         if (held == null) return;
         if (isOverShare(held.transactions, 1, Limit.PREPARED_TRANSACTIONS.max() - prepared.size())
                 || isOverShare(held.locks, owner.locks.size(), Limit.LOCKS.max() - count)
                 || isOverShare(held.largeBytes, owner.largeBytes(), Limit.LOCKED_BYTES.max() - largeBytes)
-                || isOverShare(held.tableBytes, owner.tableBytes(), space.mostBytes(Table.PREPARED) - tableBytes()))
+                || isOverShare(held.tableBytes, afterBytes - beforeBytes, mostBytes - beforeBytes))
             throw new RequestFailure(
                     Outcome.BUSY,
                     "transactions that await the decision of shard " + owner.home + " have their share of its locks");
+    }
+
+    /** M2: a transaction within the limits may be larger than a crowded shard's whole share. So one large one at a time is outside it. */
+    private static long chargedBytes(long allBytes, long largestBytes, TableSpace space) {
+        return largestBytes > space.ownBytes() ? allBytes - largestBytes : allBytes;
     }
 
     private static boolean isOverShare(long held, long more, long free) {
@@ -290,6 +303,8 @@ public final class LockTable {
         effectBytes += sign * owner.effects.bytes();
         largeBytes += sign * owner.largeBytes();
         reservedBytes += sign * owner.growthBytes;
+        if (sign > 0) sizes.add(owner.tableBytes());
+        else sizes.remove(owner.tableBytes());
 
         Load load = byHome.computeIfAbsent(owner.home, _ -> new Load());
         load.transactions += sign;

@@ -16,17 +16,8 @@ public final class TableSpace {
     /** A table has this part of the limit even if the others have taken it all, so that tickets can't stop transactions for a day. */
     private static final int OWN_PART = 16;
 
-    /**
-     * One transaction can be far larger than that. So the one that takes its table past its own part may pass the limit, by this part of
-     * it. That is as much as one program's leases and its token's tickets can take.
-     */
-    private static final int OVERDRAFT_PART = 2;
-
     /** Promise 15: one program, or one token, may have this part of a table's room. */
     private static final int HOLDERS_PART = 4;
-
-    /** An empty table takes a row of up to so much, however low the limit is. */
-    private static final int MAX_FIRST_ROW_BYTES = 1 << 20;
 
     private static final Table[] TABLES = Table.values();
 
@@ -70,12 +61,15 @@ public final class TableSpace {
     /** How large a table may be, beside the others as they are now. */
     public long mostBytes(Table table) {
         if (limitBytes == UNLIMITED) return UNLIMITED;
-        long ownBytes = limitBytes / OWN_PART;
-        long tableBytes = bytesOf.applyAsLong(table);
-        long overdraftBytes = table == Table.PREPARED && tableBytes < ownBytes ? limitBytes / OVERDRAFT_PART : 0;
-        return Math.max(ownBytes, limitBytes + overdraftBytes - (usedBytes() - tableBytes));
+        return Math.max(ownBytes(), limitBytes - (usedBytes() - bytesOf.applyAsLong(table)));
     }
 
+    /** What each table can count on. */
+    long ownBytes() {
+        return limitBytes / OWN_PART;
+    }
+
+    /** An empty table takes any one row, since no wait would make more room for it. */
     public boolean hasRoom(Table table, long bytes) {
         return hasRoom(table, bytes, 0);
     }
@@ -83,7 +77,7 @@ public final class TableSpace {
     /** @param heldBytes what whoever asks has in the table already */
     public boolean hasRoom(Table table, long bytes, long heldBytes) {
         long usedBytes = bytesOf.applyAsLong(table);
-        if (bytes == 0 || (usedBytes == 0 && bytes <= MAX_FIRST_ROW_BYTES)) return true;
+        if (bytes == 0 || usedBytes == 0) return true;
         long mostBytes = mostBytes(table);
         return usedBytes + bytes <= mostBytes && heldBytes < mostBytes / HOLDERS_PART;
     }
