@@ -5,6 +5,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Says the farewell of a program whose loop has failed (T5). The shortage that it failed of may last. So this runs on that loop's own last
@@ -22,16 +23,20 @@ final class StandIn {
         if (options.addresses != null) loop.rememberIn(options.addresses);
         CallFuture<Void> left = new CallFuture<>();
         left.whenDone((none, failure) -> loop.close());
-        loop.runHere(() -> {
-            Engine engine = new Engine(options, loop, loop, loop::wake, loop);
-            loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
-            engine.start(() -> engine.program.leaveFor(dead, TIMEOUT_NS, left), left);
-            return engine;
-        });
+        var isOut = new AtomicBoolean();
         try {
+            loop.runHere(() -> {
+                Engine engine = new Engine(options, loop, loop, loop::wake, loop);
+                loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
+                engine.whenExpired(() -> isOut.set(true));
+                engine.start(() -> engine.program.leaveFor(dead, TIMEOUT_NS, left), left);
+                return engine;
+            });
             left.join();
         } catch (CompletionException e) {
-            if (!(e.getCause() instanceof ExpiredException)) throw e;
+            // The steps after the answer are those that the dead loop may have failed in. A lambda that could not be
+            // linked fails for ever.
+            if (!isOut.get()) throw e;
         }
     }
 }
