@@ -60,7 +60,7 @@ final class ClusterCommand {
                     .tls(tls)
                     .delayMs(delayMs)
                     .detached();
-            if (memory != null) plan.memory(Units.parseBytes(memory));
+            if (memory != null) plan.memory(NodeCommand.roomBytes("memory", memory));
             LocalCluster cluster = LocalCluster.start(plan.nodeOptions(nodeOptions.toArray(String[]::new)));
             System.out.print(StatusText.summary(cluster.status()));
             System.out.println("Started in " + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");

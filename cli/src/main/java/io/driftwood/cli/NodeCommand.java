@@ -16,6 +16,7 @@ import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Site;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -335,7 +336,15 @@ final class NodeCommand implements Runnable {
     MemoryPlan memoryPlan() {
         return memory == null
                 ? MemoryPlan.byDefault(processBytes(), shardsPerNode(), loopCounts())
-                : MemoryPlan.forObjects(Units.parseBytes(memory), processBytes(), shardsPerNode(), loopCounts());
+                : MemoryPlan.forObjects(roomBytes("memory", memory), processBytes(), shardsPerNode(), loopCounts());
+    }
+
+    static long roomBytes(String setting, String size) {
+        long bytes = Units.parseBytes(size);
+        if (bytes < Limit.OBJECT_BYTES.max())
+            throw new CommandException(setting + " must be at least " + Units.bytes(Limit.OBJECT_BYTES.max())
+                    + ", the size of the largest object, and '" + size + "' is " + Units.bytes(bytes));
+        return bytes;
     }
 
     ServerSettings settings() {
@@ -360,7 +369,7 @@ final class NodeCommand implements Runnable {
                 .with(loopCounts())
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode())
-                        .withShardCapBytes(Units.parseBytes(shardCap))
+                        .withShardCapBytes(roomBytes("shard-cap", shardCap))
                         .withProgramsPerToken(programsPerToken)
                         .withGraceNs(grace.toNanos())
                         .withLease(leaseRange()));

@@ -262,4 +262,12 @@ class ConfigFileTest {
         withData(top.resolve("data.old"));
         assertEquals(data, read("", "").data());
     }
+
+    @Test
+    void roomThatCouldNotHoldOneObjectIsRefused() throws IOException {
+        refused("memory must be at least 2.0 MiB", () -> read("memory", "memory = 6 b"));
+        refused("shard-cap must be at least 2.0 MiB", () -> read("shard-cap", "shard-cap = 1k"));
+        assertEquals(
+                2 << 20, read("shard-cap", "shard-cap = 2m").node().directory().shardCapBytes());
+    }
 }

@@ -92,7 +92,7 @@ public final class Options {
      */
     public Options lease(Duration lease) {
         Options changed = copy();
-        changed.leaseMs = Math.max(1, positive(lease, "lease").toMillis());
+        changed.leaseMs = Math.max(1, nanos(positive(lease, "lease")) / 1_000_000);
         return changed;
     }
 

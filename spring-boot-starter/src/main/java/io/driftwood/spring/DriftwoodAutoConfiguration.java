@@ -5,6 +5,8 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.embedded.EmbeddedCluster;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
@@ -25,6 +27,8 @@ import org.springframework.core.env.Environment;
 @AutoConfiguration
 @EnableConfigurationProperties(DriftwoodProperties.class)
 public final class DriftwoodAutoConfiguration {
+    private static final Logger LOG = LoggerFactory.getLogger(DriftwoodAutoConfiguration.class);
+
     /** A test that has asked for a cluster of its own must never reach the real one. This runs before any bean is made. */
     @Bean
     @Conditional(OnEmbeddedCluster.class)
@@ -82,7 +86,13 @@ public final class DriftwoodAutoConfiguration {
     Driftwood driftwood(Options options, ObjectProvider<CallListener> provided) {
         List<CallListener> listeners = provided.orderedStream().toList();
         CallListener all = (kind, tookNs, failure) -> {
-            for (CallListener listener : listeners) listener.ended(kind, tookNs, failure);
+            for (CallListener listener : listeners) {
+                try {
+                    listener.ended(kind, tookNs, failure);
+                } catch (RuntimeException | Error e) {
+                    LOG.debug("a listener has failed", e);
+                }
+            }
         };
         return Driftwood.connect((listeners.isEmpty() ? options : options.listener(all)).stayOpenAtExit());
     }

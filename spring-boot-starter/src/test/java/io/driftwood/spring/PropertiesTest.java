@@ -2,12 +2,15 @@ package io.driftwood.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.driftwood.client.CallListener;
 import io.driftwood.client.Driftwood;
 import io.driftwood.embedded.EmbeddedCluster;
 import io.driftwood.embedded.WithDriftwood;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
@@ -124,5 +127,30 @@ class PropertiesTest {
         for (String name :
                 List.of("lease", "deadline", "connect-timeout", "linger", "spin", "embedded.enabled", "embedded.nodes"))
             connects(application(Map.of("driftwood.seeds", seeds, "driftwood." + name, ""), Map.of()));
+    }
+
+    @Test
+    void aTimeOfOnlySpacesIsNamed() {
+        for (String name : List.of("lease", "deadline", "connect-timeout", "linger"))
+            application(Map.of("driftwood.seeds", seeds, "driftwood." + name, " "), Map.of())
+                    .run(context -> assertThat(context)
+                            .getFailure()
+                            .hasStackTraceContaining("'driftwood." + name + "'")
+                            .hasRootCauseMessage("' ' is not a valid duration"));
+    }
+
+    @Test
+    void aListenerThatThrowsKeepsNoCallFromTheOthers() {
+        var told = new CountDownLatch(1);
+        application(Map.of("driftwood.seeds", seeds), Map.of())
+                .withBean("first", CallListener.class, () -> (kind, tookNs, failure) -> {
+                    throw new IllegalStateException("a bug of the application's");
+                })
+                .withBean("second", CallListener.class, () -> (kind, tookNs, failure) -> told.countDown())
+                .run(context -> {
+                    assertThat(context.getBean(Driftwood.class).automatic().getRoot("none"))
+                            .isNull();
+                    assertThat(told.await(20, TimeUnit.SECONDS)).isTrue();
+                });
     }
 }
