@@ -349,6 +349,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [abandoned-transaction-keeps-garbage](abandoned-transaction-keeps-garbage.md) | a body that never completed kept all that it had read | fixed |
 | [added-index-stops-old-writers](added-index-stops-old-writers.md) | an index on a new component failed every write of the older program | fixed |
 | [appends-outlast-deadline](appends-outlast-deadline.md) | a transaction of 5,000 appends ran out of time | fixed |
+| [backup-across-finish-upgrade](backup-across-finish-upgrade.md) | a backup said protocol 9, and held shards of protocol 10 | fixed |
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
 | [backup-beside-cut-link](backup-beside-cut-link.md) | no backup could be made while a follower was cut off from its leader | fixed |
 | [backup-fails-half-full](backup-fails-half-full.md) | no backup could be made of a cluster that was half full | fixed |
@@ -356,13 +357,15 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
 | [bounded-add-after-append](bounded-add-after-append.md) | an add that was out of bounds was refused as a conflict, for ever | fixed |
 | [bulk-call-refuses-itself](bulk-call-refuses-itself.md) | one `putAll` overran the client's queues on an idle cluster | fixed |
-| [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | **open** |
+| [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | fixed |
 | [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) | a worker that caught an unreadable message never got past it | fixed |
 | [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
 | [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | **open** |
 | [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
 | [client-dead-after-oom](client-dead-after-oom.md) | a full Java heap left calls and `close` waiting for ever | fixed |
 | [close-loses-cancelled-ticket](close-loses-cancelled-ticket.md) | a client closed before it had put a ticket back | fixed |
+| [combined-receive-is-acknowledged](combined-receive-is-acknowledged.md) | a commit acknowledged a message whose stage was skipped | fixed |
+| [comment-changes-placement](comment-changes-placement.md) | two forms of comment changed a node's labels in silence | fixed |
 | [commit-hangs-behind-late-sends](commit-hangs-behind-late-sends.md) | transactions behind late sends never ended | fixed |
 | [commit-waits-for-its-own-room](commit-waits-for-its-own-room.md) | a commit waited behind a send that needed its messages' room | fixed |
 | [contended-transactions-leak](contended-transactions-leak.md) | each transaction that lost a conflict leaked memory in the client | fixed |
@@ -373,20 +376,24 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [costly-bounds-hold-other-shards](costly-bounds-hold-other-shards.md) | one frame of locks held a node's loop for over a second | fixed |
 | [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
-| [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | **open** |
+| [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | fixed |
 | [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
-| [dead-programs-outlast-restarts](dead-programs-outlast-restarts.md) | dead programs never expired during rolling restarts, and the heap filled | **open** |
+| [dead-programs-outlast-restarts](dead-programs-outlast-restarts.md) | dead programs never expired during rolling restarts, and the heap filled | fixed |
+| [dead-shard-takes-all-client-room](dead-shard-takes-all-client-room.md) | calls that waited for one shard or channel got all large calls refused | fixed |
 | [deep-stack-hangs-transaction](deep-stack-hangs-transaction.md) | an error was swallowed, and the transaction never ended | fixed |
-| [detour-fails-bulk](detour-fails-bulk.md) | a busy relay is taken for a dead one, and large calls on a detour fail | **open** |
-| [detour-starves-lease](detour-starves-lease.md) | a program expires while its large writes crowd its detour | **open** |
+| [deleted-lock-file](deleted-lock-file.md) | a second node could use a data directory once its lock file was deleted | fixed |
+| [detour-fails-bulk](detour-fails-bulk.md) | a busy relay is taken for a dead one, and large calls on a detour fail | fixed |
+| [detour-starves-lease](detour-starves-lease.md) | a program expires while its large writes crowd its detour | fixed |
 | [discard-all-repeats](discard-all-repeats.md) | a resent `discard --all` discarded a target that was kept after it | fixed |
 | [discard-logged-before-switch](discard-logged-before-switch.md) | a node would log a command that members of the earlier release cannot read | fixed |
 | [disk-lost-in-conversion](disk-lost-in-conversion.md) | one lost disk left a converted cluster with only a salvage | fixed |
+| [embedded-slice-reaches-real-cluster](embedded-slice-reaches-real-cluster.md) | a slice test that asked for the embedded cluster reached the real one | fixed |
 | [embedded-stuck-after-close](embedded-stuck-after-close.md) | a client that was closed in one test's outage failed the next test | fixed |
 | [embedded-test-in-child-context](embedded-test-in-child-context.md) | a child context's bean sent a Spring test to the real cluster | fixed |
 | [embedded-test-reaches-real-cluster](embedded-test-reaches-real-cluster.md) | a trailing space sent a Spring test to the real cluster | fixed |
 | [embedded-test-under-parent-context](embedded-test-under-parent-context.md) | a parent context's bean sent a Spring test to the real cluster | fixed |
+| [endless-lease-overflows](endless-lease-overflows.md) | an endless lease threw `ArithmeticException` | fixed |
 | [example-inbox-dies](example-inbox-dies.md) | two large scans killed the example's worker for good | fixed |
 | [example-never-retries-scan](example-never-retries-scan.md) | the example set aside a repeated scan without trying it | fixed |
 | [export-drops-scale](export-drops-scale.md) | `export` wrote 100.00 as 1E+2 | fixed |
@@ -395,39 +402,44 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [failed-directory-writeback-unseen](failed-directory-writeback-unseen.md) | the kernel's own failure to write a new file's name went unseen | fixed |
 | [false-cycle-hides-reports](false-cycle-hides-reports.md) | one mark of a cycle that had not begun made `why` overlook every program | fixed |
 | [false-recalls-block-deletes](false-recalls-block-deletes.md) | after a program had lied, no named collection could be deleted | fixed |
-| [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | **open** |
+| [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | fixed |
+| [finish-upgrade-bars-transaction](finish-upgrade-bars-transaction.md) | on crowded nodes, a transaction within the limits could never commit under protocol 10 | fixed |
 | [finish-upgrade-fills-heap](finish-upgrade-fills-heap.md) | finishing an upgrade made a working heap refuse allocations | fixed |
-| [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledges a message if another future's stage that waited for it is given up | **open** |
+| [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledged a message if another future's stage that waited for it was given up | fixed |
 | [full-channel-refuses-at-once](full-channel-refuses-at-once.md) | a send was refused long before its deadline | fixed |
-| [full-heap-refuses-removal](full-heap-refuses-removal.md) | a full heap refused to remove an entry with many index keys | **open** |
-| [full-node-never-returns](full-node-never-returns.md) | a node whose disk was too small stays out of its groups after the heap has shrunk | **open** |
-| [full-tables-moved](full-tables-moved.md) | a node can exit when it is sent many shards whose tables are over its share | **open** |
+| [full-heap-refuses-removal](full-heap-refuses-removal.md) | a full heap refused to remove an entry with many index keys | fixed |
+| [full-node-never-returns](full-node-never-returns.md) | a node whose disk was too small stays out of its groups after the heap has shrunk | fixed |
+| [full-tables-moved](full-tables-moved.md) | a node can exit when it is sent many shards whose tables are over its share | fixed |
 | [get-shows-other-bytes](get-shows-other-bytes.md) | `get` showed a value's tag and length among its bytes | fixed |
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
-| [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program last for seconds if it had a backlog | **open** |
-| [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | **open** |
+| [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program lasted for seconds if it had a backlog | fixed |
+| [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
+| [late-offload-thread](late-offload-thread.md) | a shortage of threads could end a running node | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
+| [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
-| [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | **open** |
+| [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
-| [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | **open** |
+| [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | fixed |
 | [meta-annotation-finds-no-cluster](meta-annotation-finds-no-cluster.md) | `@WithDriftwood` failed on an annotation of the user's own | fixed |
-| [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | **open** |
+| [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | fixed |
 | [moved-record-inherits](moved-record-inherits.md) | a record that an older program moved took the newer fields of the value that it replaced | fixed |
 | [mutable-sibling-spoils-index](mutable-sibling-spoils-index.md) | other records of a sealed interface entered an accessor's index | fixed |
-| [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | **open** |
+| [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | fixed |
 | [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
+| [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
+| [older-float-declares-second](older-float-declares-second.md) | an older program with a float can't start where a double was declared first | **open** |
 | [older-release-declares-second](older-release-declares-second.md) | an older program could not start on a heap where a newer one had declared first | fixed |
 | [only-consumer-out-of-order](only-consumer-out-of-order.md) | after a cancelled receive or lease, messages came out of order | fixed |
 | [open-backup-changes](open-backup-changes.md) | an open backup's count of messages changed as it was read | fixed |
@@ -435,24 +447,24 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [other-record-loses-its-tag](other-record-loses-its-tag.md) | an older program's copy turned one record of a sealed interface into another | fixed |
 | [outage-passes-its-bound](outage-passes-its-bound.md) | garbage passes its bound in an outage, once the live objects have turned over | **open** |
 | [pause-beside-a-stop](pause-beside-a-stop.md) | a graceful stop beside a short pause left shards with no leader | fixed |
-| [prepared-pins-stall-shard](prepared-pins-stall-shard.md) | a cycle takes all of a wide prepared image's references in one step | **open** |
+| [prepared-pins-stall-shard](prepared-pins-stall-shard.md) | a cycle takes all of a wide prepared image's references in one step | fixed |
 | [probe-ends-node-without-threads](probe-ends-node-without-threads.md) | a health check ended a node that could start no thread | fixed |
 | [queue-kept-in-outage](queue-kept-in-outage.md) | a linked queue grows without bound during an outage | **open** |
 | [queue-outgrows-its-limit](queue-outgrows-its-limit.md) | a program ran out of memory before its queue's limit refused it | fixed |
 | [range-bound-widens](range-bound-widens.md) | a second upper bound widened a range | fixed |
 | [read-records-fill-java-heap](read-records-fill-java-heap.md) | remembering the records that were read doubled a program's memory | fixed |
-| [rebuild-stuck-on-full-node](rebuild-stuck-on-full-node.md) | a replica is never rebuilt if the chosen node's disk is full, though another has room | **open** |
+| [rebuild-stuck-on-full-node](rebuild-stuck-on-full-node.md) | a replica is never rebuilt if the chosen node's disk is full, though another has room | fixed |
 | [receive-past-deadline](receive-past-deadline.md) | receives ended 50 ms late | fixed |
 | [received-record-wipes-newer-fields](received-record-wipes-newer-fields.md) | an older program's message, stored over a value, wiped that value's newer fields | fixed |
 | [record-cannot-become-sealed](record-cannot-become-sealed.md) | a nested record could not be made one of a sealed interface's | fixed |
 | [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) | a commit acknowledged a message whose typed receive had thrown | fixed |
 | [removed-entry-still-found](removed-entry-still-found.md) | a search returned an entry of an empty map | fixed |
 | [repaired-index-still-searched](repaired-index-still-searched.md) | a program went on searching a damaged index after it had been dropped | fixed |
-| [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | **open** |
+| [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | fixed |
 | [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | **open** |
 | [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
-| [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | **open** |
-| [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | **open** |
+| [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
+| [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
 | [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
@@ -461,46 +473,58 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [safe-to-stop-after-restart](safe-to-stop-after-restart.md) | safe-to-stop forgot a cut link when a follower restarted | fixed |
 | [safe-to-stop-beside-cut-link](safe-to-stop-beside-cut-link.md) | safe-to-stop passed for a leader whose followers could not hear each other | fixed |
 | [salvage-drops-third-copy](salvage-drops-third-copy.md) | a salvage during a move deleted a sound copy before it was replaced | fixed |
-| [salvage-forgets-index](salvage-forgets-index.md) | a map can't be written to after a salvage has undone the adding of an index | **open** |
+| [salvage-forgets-index](salvage-forgets-index.md) | a map can't be written to after a salvage has undone the adding of an index | fixed |
 | [salvage-loses-migrated](salvage-loses-migrated.md) | a salvage lost an object with its birthplace, though its copy had survived | fixed |
 | [salvage-loses-unproven-migrant](salvage-loses-unproven-migrant.md) | a salvage can still lose a migrated object with its birthplace | **open** |
-| [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | **open** |
+| [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | fixed |
 | [second-plan-splits-cluster](second-plan-splits-cluster.md) | apply succeeded on a directory that had another plan | fixed |
 | [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
+| [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
+| [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [sponsor-restarts](sponsor-restarts.md) | two graceful restarts beside a dead zone left the directory with no leader | fixed |
 | [staggered-stop-refused](staggered-stop-refused.md) | `convert` refuses sound old data whose nodes were stopped seconds apart | accepted |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
-| [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes makes a transaction lose every attempt | **open** |
+| [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes made a transaction lose every attempt | fixed |
 | [status-overfull-in-restore](status-overfull-in-restore.md) | status called nearly empty nodes overfull during a restore | fixed |
-| [stop-beside-zone-and-long-pause](stop-beside-zone-and-long-pause.md) | a restart beside a dead zone and a long pause leaves shards waiting for the zone | **open** |
+| [stop-beside-two-silences](stop-beside-two-silences.md) | a node that stops while both partners are silent may count on the wrong one | **open** |
+| [stop-beside-zone-and-long-pause](stop-beside-zone-and-long-pause.md) | a restart beside a dead zone and a long pause leaves shards waiting for the zone | fixed |
 | [stop-beside-zone-and-pause](stop-beside-zone-and-pause.md) | a restart beside a dead zone and a short pause left shards waiting for the zone | fixed |
-| [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if the seeds are not the nodes' own addresses | **open** |
+| [stop-cleared-by-last-report](stop-cleared-by-last-report.md) | a stop was cleared by the last report of a node that had just died | fixed |
+| [stray-file-written-over](stray-file-written-over.md) | another program's file in a data directory was written over | fixed |
+| [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if its cluster could be the one that the seeds name | **open** |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
-| [stuck-moves-block-others](stuck-moves-block-others.md) | moves that wait for a dead shard block migrations between healthy ones | **open** |
+| [stuck-moves-block-others](stuck-moves-block-others.md) | moves that waited for a dead shard blocked migrations between healthy ones | fixed |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
+| [taken-after-failed-commit-loses-message](taken-after-failed-commit-loses-message.md) | an unreadable message was lost if it was taken after its commit had failed | fixed |
+| [taken-after-scope-loses-message](taken-after-scope-loses-message.md) | an unreadable message was lost if it was taken after its scope had closed | fixed |
+| [taken-after-throw-takes-nothing](taken-after-throw-takes-nothing.md) | `taken()` returned a message that was back in its channel | fixed |
 | [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
+| [timed-out-sends-outgrow-heap](timed-out-sends-outgrow-heap.md) | sends that their callers had timed out filled the Java heap | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
+| [tiny-memory-accepted](tiny-memory-accepted.md) | a node started with 6 bytes of memory | fixed |
+| [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | **open** |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
-| [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | **open** |
+| [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
-| [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody takes can keep a consumer from the rest | **open** |
+| [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody took kept a consumer from the rest | fixed |
 | [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
 | [waiting-commits-outgrow-heap](waiting-commits-outgrow-heap.md) | commits that create or send filled the Java heap while they waited | fixed |
-| [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | **open** |
-| [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | **open** |
+| [wide-writes-wait](wide-writes-wait.md) | writes that cut very many references wait for the collector | **open** |
+| [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | fixed |
+| [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | fixed |
 | [widened-index-stops-writes](widened-index-stops-writes.md) | a program that had widened an indexed number could not write | fixed |
 | [withdrawn-certificate-late-hello](withdrawn-certificate-late-hello.md) | a withdrawn certificate still admitted a peer that had set up TLS before | fixed |
 | [without-cannot-resume](without-cannot-resume.md) | a conversion that left a directory out could not be repeated or undone | fixed |
 | [without-trusts-a-copy](without-trusts-a-copy.md) | convert counted an old copy as a whole voter | fixed |
-| [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | **open** |
-| [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop can land after `close` has returned | **open** |
+| [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | fixed |
+| [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
