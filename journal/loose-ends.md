@@ -78,5 +78,4 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
-- **`convert undo` may take partly deleted old files for whole ones** where there is no seal. This is from reading.
 - **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. It looks like the slow network that was taken for one, and was not traced.

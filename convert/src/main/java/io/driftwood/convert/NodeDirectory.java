@@ -1,5 +1,7 @@
 package io.driftwood.convert;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.driftwood.node.SavedCluster;
 import io.driftwood.server.disk.DirectoryFormat;
 import io.driftwood.server.disk.DirectoryLock;
@@ -13,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * converted/                       the same, once they are all durable
  * format-N.partial/                the old files, while they are moved there
  * format-N/                        the same, once they all have been. It stays, until the operator deletes it
+ * format-N/inventory               their names and sizes, since they may have no seal
  * format-M.undoing/                the new files, while the operator goes back
  * format-M.undone/                 the same, once they have all been moved. The next time it is format-M.undone.2
  * </pre>
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeDirectory implements AutoCloseable {
     static final String GUARD = "record-unfinished-conversion.0";
 
+    private static final String INVENTORY = "inventory";
     private static final int GUARD_BYTES = 4096;
     private static final int NUMBER_AT = 32;
 
@@ -99,8 +104,17 @@ final class NodeDirectory implements AutoCloseable {
     boolean keepsOldFiles() throws IOException {
         Path kept = kept(formerFormat());
         if (Files.notExists(kept) || DirectoryFormat.versions(kept).isEmpty()) return false;
+        // An earlier build's conversion has left none.
+        Path inventory = kept.resolve(INVENTORY);
+        if (Files.exists(inventory) && !Arrays.equals(Files.readAllBytes(inventory), inventoryOf(kept))) return false;
         Seal seal = Seal.read(kept);
         return seal == null || seal.difference(Seal.measure(kept)) == null;
+    }
+
+    private static byte[] inventoryOf(Path directory) throws IOException {
+        var lines = new StringBuilder();
+        Seal.measure(directory).forEach((file, bytes) -> lines.append(file + " " + bytes + "\n"));
+        return lines.toString().getBytes(UTF_8);
     }
 
     /** That of the files which have been put aside, or 0. */
@@ -137,8 +151,14 @@ final class NodeDirectory implements AutoCloseable {
         for (Path place : List.of(partial(format), kept(format))) {
             if (Files.exists(place) && !nodesFiles(place).isEmpty())
                 throw new ConversionException(place + " has the files of an earlier conversion. Move them away first");
-            if (Files.exists(place)) DurableFiles.delete(place);
+            if (Files.exists(place)) deleteEmptied(place);
         }
+    }
+
+    private static void deleteEmptied(Path place) throws IOException {
+        DurableFiles.delete(DurableFiles.draftOf(place.resolve(INVENTORY)));
+        DurableFiles.delete(place.resolve(INVENTORY));
+        DurableFiles.delete(place);
     }
 
     /** An empty place for the new files. Whatever an earlier attempt has written may be of another plan. */
@@ -158,6 +178,8 @@ final class NodeDirectory implements AutoCloseable {
         if (Files.notExists(kept(format))) {
             DurableFiles.createDirectories(partial(format));
             for (Path file : nodesFiles(path)) move(file, partial(format).resolve(file.getFileName()));
+            DurableFiles.write(partial(format).resolve(INVENTORY), inventoryOf(partial(format)));
+            changes.accept("wrote " + partial(format).resolve(INVENTORY));
             move(partial(format), kept(format));
         }
         Path converted = path.resolve("converted");
@@ -206,7 +228,7 @@ final class NodeDirectory implements AutoCloseable {
         if (hasSwitched) move(kept(format), partial(format));
         if (Files.exists(partial(format))) {
             for (Path file : nodesFiles(partial(format))) move(file, path.resolve(file.getFileName()));
-            DurableFiles.delete(partial(format));
+            deleteEmptied(partial(format));
         }
         beginNewFiles();
         removeGuard();

@@ -190,6 +190,17 @@ class ConversionStepsTest {
     }
 
     @Test
+    void oldFilesThatWerePartlyDeletedAreNoticedWithoutASeal() throws IOException {
+        for (String node : NODES) Files.deleteIfExists(top.resolve(node).resolve(Seal.FILE));
+        convert(top, NONE);
+        for (String file : Seal.measure(top.resolve("n3/format-7")).keySet()) {
+            Path cluster = snapshot(top);
+            Files.delete(cluster.resolve("n3/format-7").resolve(file));
+            assertRefused(() -> undo(cluster, NONE), "add --without n3:7000");
+        }
+    }
+
+    @Test
     void goingBackTakesEveryLoopsReserveAway() throws IOException {
         convert(top, NONE);
         Path reserve = Files.createFile(top.resolve("n1/reserve@2"));

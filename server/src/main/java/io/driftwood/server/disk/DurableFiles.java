@@ -33,10 +33,15 @@ public final class DurableFiles {
 
     /** A crash leaves either what was there before or all of this. Only its owner can read it. */
     public static void write(Path file, byte[] bytes) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Path draft = draftOf(file);
         Files.deleteIfExists(draft);
         sync(Files.write(Files.createFile(draft, OwnerOnly.FILE), bytes));
         move(draft, file);
+    }
+
+    /** What an interrupted {@link #write} may leave beside the file. */
+    public static Path draftOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".draft");
     }
 
     /** Renames in one step, within a file system. What is moved must have been synced already. */
