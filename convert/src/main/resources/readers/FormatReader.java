@@ -114,7 +114,7 @@ final class FormatReader {
 
     private void writeDirectory(StoredLog log, Writer out) {
         var state = new ReplayedDirectory();
-        replay(log, state::restore, state::apply);
+        replay(log, state::restore, state::apply, () -> {});
         writeMap(state.map(), out);
         out.ints(state.programs())
                 .i64(state.cycles().begun())
@@ -131,12 +131,12 @@ final class FormatReader {
 
     private ReplayedShard replayShard(int id) throws ReflectiveOperationException {
         var shard = new ReplayedShard(id, node.loop);
-        replay(logs.get(id), shard::restore, shard::apply);
+        replay(logs.get(id), shard::restore, shard::apply, shard::restarted);
         return shard;
     }
 
     /** To its very end. A disk's commit index lags, so the entries after it may have been confirmed. */
-    private void replay(StoredLog log, Consumer<Reader> restore, Consumer<Reader> apply) {
+    private void replay(StoredLog log, Consumer<Reader> restore, Consumer<Reader> apply, Runnable restarted) {
         if (log.checkpoint() != null) {
             try (CheckpointReader chunks = log.checkpoint().read()) {
                 while (!chunks.isDone()) {
@@ -150,6 +150,7 @@ final class FormatReader {
         long first = log.checkpoint() == null ? 1 : log.checkpoint().index() + 1;
         for (long next = first; next <= log.lastIndex(); next++) {
             long index = next;
+            if (isRestart(log, index)) restarted.run();
             if (!log.isCommand(index)) continue;
             Reader entry = node.await(() -> {
                 if (log.damage() != null) throw damage(log.damage());
@@ -158,5 +159,12 @@ final class FormatReader {
             if (entry == null) throw damage("its entry " + index + " can't be read");
             apply.accept(entry);
         }
+    }
+
+    /** Whether this entry replaces every voter at once. */
+    private static boolean isRestart(StoredLog log, long index) {
+        return index > 1
+                && log.isChangeOfMembers(index)
+                && log.votersAt(index - 1).stream().noneMatch(log.votersAt(index)::contains);
     }
 }

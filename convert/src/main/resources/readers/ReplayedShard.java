@@ -30,6 +30,11 @@ final class ReplayedShard implements AutoCloseable {
     private final Heap heap;
     private final UnansweredTakes takes = new UnansweredTakes();
 
+    /** Its cycle when its members last restarted together, or -1 if that was before its checkpoint. */
+    private long cycleAtRestart = -1;
+
+    private long cycleAtCheckpoint;
+
     ReplayedShard(int id, Loop loop) throws ReflectiveOperationException {
         shard = Internals.newShard(id, loop);
         state = (ShardState) ReadOnlyNode.field(shard, "state");
@@ -46,6 +51,20 @@ final class ReplayedShard implements AutoCloseable {
 
     void restore(Reader chunk) {
         shard.restore(chunk);
+        cycleAtCheckpoint = cycle();
+    }
+
+    /** All of its members have restarted since the last entry. */
+    void restarted() {
+        cycleAtRestart = cycle();
+    }
+
+    private long cycle() {
+        try {
+            return (long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle");
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     void apply(Reader entry) {
@@ -53,10 +72,10 @@ final class ReplayedShard implements AutoCloseable {
         shard.apply(entry);
     }
 
-    /** Whether it was ever used, its latest cycle, its {@code Extent}, its {@code LooseEnds} and its digest. */
+    /** As {@code Survey.OfShard} has it. */
     void writeSummary(Writer out) throws ReflectiveOperationException {
         out.bool(heap.allocated() > 0);
-        out.i64((long) ReadOnlyNode.field(ReadOnlyNode.field(state.collector, "state"), "cycle"));
+        out.i64(cycle()).i64(Math.max(cycleAtCheckpoint, cycleAtRestart + 1));
         writeExtent(out);
         Internals.writeOutbox(state, out);
         List<Move> shortening = Internals.moves(state).stream()

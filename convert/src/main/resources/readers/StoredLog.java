@@ -4,6 +4,7 @@ import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.function.LongFunction;
 
 /** One group's log on one node, whatever the release calls it. A position is written as {@code Survey.Position} reads it. */
@@ -21,6 +22,9 @@ public interface StoredLog {
     boolean isCommand(long index);
 
     boolean isChangeOfMembers(long index);
+
+    /** The identities of the voters that are in force there. None outlives its process. */
+    List<?> votersAt(long index);
 
     void writePosition(long index, Writer out);
 

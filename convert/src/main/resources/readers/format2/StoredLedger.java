@@ -7,6 +7,7 @@ import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.function.LongFunction;
 
 /** It is in this package because the release's log is private to it. That had no marks on a copy, and no lineage. */
@@ -50,6 +51,11 @@ public final class StoredLedger implements StoredLog {
     @Override
     public boolean isChangeOfMembers(long index) {
         return Entry.kind(log.tagAt(index)) == Entry.ROSTER;
+    }
+
+    @Override
+    public List<?> votersAt(long index) {
+        return log.cutAt(index).roster().voters();
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.function.LongFunction;
 
 final class StoredRaftLog implements StoredLog {
@@ -56,6 +57,11 @@ final class StoredRaftLog implements StoredLog {
     @Override
     public boolean isChangeOfMembers(long index) {
         return EntryTag.kind(log.tagAt(index)) == EntryTag.CONFIGURATION;
+    }
+
+    @Override
+    public List<?> votersAt(long index) {
+        return log.positionAt(index).configuration().voters();
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** A file that an operator carries between machines. It says what it is, and shows whether it has arrived whole. */
 enum CarriedFile {
-    SURVEY("survey", ", second edition"),
+    SURVEY("survey", ", third edition"),
     PLAN("plan", "");
 
     private final String noun;

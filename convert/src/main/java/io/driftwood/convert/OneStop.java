@@ -68,8 +68,8 @@ final class OneStop {
 
     /**
      * For a release that kept no proof. Its coordinator begins a cycle whenever it starts, so shards of two stops are at different
-     * cycles, and their nodes last wrote at different times. Nodes that were stopped in turn can show both, and only the operator can
-     * tell that from a mixture.
+     * cycles. Besides, their nodes last wrote at different times, and the later shard has restarted since the other's cycle. Nodes that
+     * were stopped in turn, or just after a start, can show that too, and only the operator can tell it from a mixture.
      */
     static void checkStoppedTogether(Collection<Copy> shards, Collection<Survey> surveys) {
         Map<Integer, List<Survey>> holders = new HashMap<>();
@@ -80,19 +80,30 @@ final class OneStop {
             List<Survey> its = holders.getOrDefault(behind.group(), List.of());
             for (Copy ahead : shards) {
                 if (((OfShard) ahead.content()).cycle() <= ((OfShard) behind.content()).cycle()) continue;
-                List<Survey> apart = holders.getOrDefault(ahead.group(), List.of()).stream()
+                List<Survey> others = holders.getOrDefault(ahead.group(), List.of()).stream()
+                        .filter(one -> !its.contains(one))
+                        .toList();
+                List<Survey> apart = others.stream()
                         .filter(one -> its.stream().allMatch(other -> areApart(one, other)))
                         .toList();
                 // It takes two nodes to confirm a write.
                 if (apart.size() >= 2)
-                    throw new ConversionException(
-                            "shard " + ahead.group() + " has had a later cycle than shard " + behind.group()
-                                    + ", and their nodes last wrote at different times: " + times(apart) + ", but "
-                                    + times(its)
-                                    + ". Some data directory may be from an earlier time than the rest, so to convert these could lose"
-                                    + " data. Use the directories of one stop. If you know that they are, add --allow-staggered");
+                    throw suspect(
+                            ahead,
+                            behind,
+                            "their nodes last wrote at different times: " + times(apart) + ", but " + times(its));
+                if (others.size() >= 2
+                        && ((OfShard) behind.content()).cycle() < ((OfShard) ahead.content()).firstCycleOfRun())
+                    throw suspect(ahead, behind, "its nodes may have been restarted in between");
             }
         }
+    }
+
+    private static ConversionException suspect(Copy ahead, Copy behind, String sign) {
+        return new ConversionException("shard " + ahead.group() + " has had a later cycle than shard " + behind.group()
+                + ", and " + sign
+                + ". Some data directory may be from an earlier time than the rest, so to convert these could lose"
+                + " data. Use the directories of one stop. If you know that they are, add --allow-staggered");
     }
 
     /** Either may be the later, since a copy that is put back may get new times. */

@@ -102,7 +102,8 @@ record Survey(
                     in.list(Position::read),
                     group == Refs.DIRECTORY
                             ? new OfDirectory(FormerMap.read(in), in.list(Reader::i32), in.i64(), in.i64())
-                            : new OfShard(in.bool(), in.i64(), Extent.read(in), LooseEnds.read(in), in.string()));
+                            : new OfShard(
+                                    in.bool(), in.i64(), in.i64(), Extent.read(in), LooseEnds.read(in), in.string()));
         }
     }
 
@@ -115,9 +116,11 @@ record Survey(
     /**
      * @param wasUsed whether it has ever had an object
      * @param cycle the latest that it has taken part in, or 0
+     * @param firstCycleOfRun its members have not restarted together since it began this one. Its log shows that of no earlier one
      * @param digest of its description. Copies that have the same one are converted to the same state
      */
-    record OfShard(boolean wasUsed, long cycle, Extent extent, LooseEnds looseEnds, String digest) implements Content {}
+    record OfShard(boolean wasUsed, long cycle, long firstCycleOfRun, Extent extent, LooseEnds looseEnds, String digest)
+            implements Content {}
 
     /**
      * @param slots how many a shard has ever used

@@ -40,6 +40,7 @@ class CopyChoiceTest {
                 new OfShard(
                         true,
                         0,
+                        0,
                         new Survey.Extent(0, Map.of()),
                         LooseEnds.of(List.of()),
                         "at " + recent[recent.length - 1].index()));

@@ -47,7 +47,9 @@ class OneStopTest {
 
     private void check(int epoch, long cycle) {
         Copy shard = copy(
-                1, at(epoch, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
+                1,
+                at(epoch, 7),
+                new OfShard(true, cycle, 0, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
         OneStop.check(directory, List.of(at(0, 50)), List.of(shard));
     }
 
@@ -77,8 +79,8 @@ class OneStopTest {
     private static void checkReference(int slot, int targetsEpoch) {
         LooseEnds none = LooseEnds.of(List.of());
         OneStop.checkReferences(List.of(
-                copy(1, at(0, 7), new OfShard(true, 0, new Survey.Extent(1, Map.of(2, slot)), none, "")),
-                copy(2, at(targetsEpoch, 7), new OfShard(true, 0, new Survey.Extent(10, Map.of()), none, ""))));
+                copy(1, at(0, 7), new OfShard(true, 0, 0, new Survey.Extent(1, Map.of(2, slot)), none, "")),
+                copy(2, at(targetsEpoch, 7), new OfShard(true, 0, 0, new Survey.Extent(10, Map.of()), none, ""))));
     }
 
     @Test
@@ -92,7 +94,11 @@ class OneStopTest {
 
     /** Shard 1 is at cycle 9, and shard 2 at this one. Each has three nodes of its own, which last wrote at these seconds. */
     private static void checkStops(long cycle, int... seconds) {
-        List<Copy> shards = List.of(shardAt(1, 9), shardAt(2, cycle));
+        checkStops(shardAt(2, cycle, 0), seconds);
+    }
+
+    private static void checkStops(Copy second, int... seconds) {
+        List<Copy> shards = List.of(shardAt(1, 9, 0), second);
         var map = new Survey.FormerMap(ClusterMap.EMPTY, Map.of(), false, false);
         List<Survey> surveys = IntStream.range(0, seconds.length)
                 .mapToObj(node -> new Survey(
@@ -107,9 +113,11 @@ class OneStopTest {
         OneStop.checkStoppedTogether(shards, surveys);
     }
 
-    private static Copy shardAt(int shard, long cycle) {
+    private static Copy shardAt(int shard, long cycle, long firstCycleOfRun) {
         return copy(
-                shard, at(0, 7), new OfShard(true, cycle, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
+                shard,
+                at(0, 7),
+                new OfShard(true, cycle, firstCycleOfRun, new Survey.Extent(0, Map.of()), LooseEnds.of(List.of()), ""));
     }
 
     @Test
@@ -121,9 +129,16 @@ class OneStopTest {
     }
 
     @Test
-    @KnownBug("two-stops-converted")
     void twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes() {
-        assertThrows(ConversionException.class, () -> checkStops(10, 90, 90, 90, 90, 90, 90));
+        assertThrows(ConversionException.class, () -> checkStops(shardAt(2, 10, 10), 90, 90, 90, 90, 90, 90));
+        assertDoesNotThrow(() -> checkStops(shardAt(2, 10, 9), 90, 90, 90, 90, 90, 90));
+    }
+
+    /** The first three were stopped, copied and started again, and confirmed writes before the next cycle. */
+    @Test
+    @KnownBug("two-stops-converted")
+    void twoStopsAreToldApartThoughNoCycleBeganBetweenThem() {
+        assertThrows(ConversionException.class, () -> checkStops(9, 0, 0, 0, 60, 60, 60));
     }
 
     @Test
