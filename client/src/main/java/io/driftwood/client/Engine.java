@@ -68,6 +68,7 @@ final class Engine implements Actor {
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     final OpenCalls openCalls = new OpenCalls();
     private volatile boolean stopped;
+    private volatile long stoppedNs;
     private volatile @Nullable Long abortedNs;
     private volatile @Nullable CallFailure expiry;
     /** See {@link Driftwood#embed}. It is set before any caller has the client. */
@@ -238,6 +239,7 @@ final class Engine implements Actor {
 
     /** On the loop, once the program has ended. Calls still in the queue fail as they reach it. */
     void stop() {
+        stoppedNs = loop.nanoTime();
         stopped = true;
         waiters.wake();
         mailbox.drain(Integer.MAX_VALUE);
@@ -343,11 +345,18 @@ final class Engine implements Actor {
                     || (blockingCall != null
                             && callback instanceof CallFuture<?> step
                             && step.blockingCall == blockingCall));
+        if (isPastItsLastOutcomes())
+            call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
+    }
+
+    /** An expiry alone does not count, since what a caller waits for may go on with the next program. */
+    private boolean isPastItsLastOutcomes() {
         for (Engine each : all.members()) {
             Long sinceNs = each.abortedNs;
             if (sinceNs != null && loop.nanoTime() - sinceNs > LAST_OUTCOMES_NS && (stopped || each == this))
-                call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
+                return true;
         }
+        return stopped && first.isClientClosed.getAsBoolean() && loop.nanoTime() - stoppedNs > LAST_OUTCOMES_NS;
     }
 
     private static RuntimeException inThisThread(Exception wrapper) {

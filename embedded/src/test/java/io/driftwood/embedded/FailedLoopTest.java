@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.ExpiredException;
@@ -138,10 +139,18 @@ class FailedLoopTest {
 
     @Test
     @KnownBug("transaction-hangs-after-brief-oom")
+    void andSoonAfterItsDeadlineIfItsClientGoesOn(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofMillis(500)))) {
+            assertTimeoutPreemptively(
+                    Duration.ofSeconds(4),
+                    () -> assertThrows(DriftwoodException.class, () -> HeldLoop.receiveInVain(heap)));
+        }
+    }
+
+    @Test
     void andWithItsClientIfNoLoopHasFailed(Driftwood heap) {
         heap.close();
-        assertTimeoutPreemptively(
-                Duration.ofSeconds(4),
-                () -> assertThrows(DriftwoodException.class, () -> HeldLoop.receiveInVain(heap)));
+        assertTrue(assertThrows(ClosedException.class, () -> HeldLoop.receiveInVain(heap))
+                .mayHaveTakenEffect());
     }
 }
