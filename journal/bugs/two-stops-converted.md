@@ -14,10 +14,14 @@
 Cycles alone would refuse sound clusters, since a stop moves the coordinator, which begins a cycle. The first limit was 2 s, and it refused six nodes that had been told to stop at
 one moment: three of them spent 3 s trying to hand over.
 
-**What is left.** A mixture passes if its files have lost their times, as when all were copied at once without `-p`, or if no cycle began between the stops. All that `convert` sees is then what a power cut
-in the middle of a cycle's start leaves. The members' identities in the directory's log might tell some of these, but only for nodes that are members of the directory. That was not built.
+That missed copies whose files had lost their times: with every file touched, the script lost three writes again. So `convert` now also reads the members' identities in each shard's log.
+None outlives its process, so one entry that replaces every voter marks a restart. It refuses if the shard that is ahead has restarted since it was at the other's cycle, or if its checkpoint is too new to tell.
+The script then passes with and without the times, and so does its control. The identities in the directory's log, which we had first meant to use, say nothing of nodes that are not its members.
+
+**What is left.** A mixture passes if no cycle began between the stops. That takes some nodes that were stopped, copied and started again while the directory ran on, or that ran without it. Shards that share no node then
+keep no word of each other. To refuse on the files' times alone would refuse most clusters that were stopped in turn, and teach their operators to vouch without looking.
 References are still compared by slot alone, so such a mixture may also point to a freed object.
 
-**Tests.** `OneStopTest.shardsThatDifferInBothCycleAndTimeAreOfTwoStops`. `twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes` is expected to fail.
+**Tests.** `OneStopTest.shardsThatDifferInBothCycleAndTimeAreOfTwoStops` and `twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes`. Only the script shows that the reader finds a restart. `twoStopsAreToldApartThoughNoCycleBeganBetweenThem` is expected to fail.
 
-**Cost.** A cluster of five or more nodes that was stopped in turn, or whose clocks differ, may need `--allow-staggered`.
+**Cost.** A cluster of five or more nodes that was stopped in turn or just after a start, or whose clocks differ, may need `--allow-staggered`.
