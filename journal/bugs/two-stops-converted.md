@@ -19,7 +19,7 @@ None outlives its process, so one entry that replaces every voter marks a restar
 The script then passes with and without the times, and so does its control. The identities in the directory's log, which we had first meant to use, say nothing of nodes that are not its members.
 
 **What is left.** A mixture passes if no cycle began between the stops. That takes some nodes that were stopped, copied and started again while the directory ran on, or that ran without it. Shards that share no node then
-keep no word of each other. To refuse on the files' times alone would refuse most clusters that were stopped in turn, and teach their operators to vouch without looking.
+keep no word of each other. One also passes if its times are lost and the later nodes were never restarted together. To refuse on the files' times alone would refuse most clusters that were stopped in turn, and teach their operators to vouch without looking.
 References are still compared by slot alone, so such a mixture may also point to a freed object.
 
 **Tests.** `OneStopTest.shardsThatDifferInBothCycleAndTimeAreOfTwoStops` and `twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes`. Only the script shows that the reader finds a restart. `twoStopsAreToldApartThoughNoCycleBeganBetweenThem` is expected to fail.
