@@ -36,9 +36,7 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
                 .filter(RecoveryReport::isWhole)
                 .map(RecoveryReport::node)
                 .toList();
-        List<Integer> stayed = whole.stream()
-                .filter(node -> namesOnly(node, of(node).selves()::contains))
-                .toList();
+        List<Integer> stayed = whole.stream().filter(this::hasStayed).toList();
         List<Integer> vouched = whole.stream()
                 .filter(node -> !stayed.contains(node) && isVouchedFor(node, stayed))
                 .toList();
@@ -46,6 +44,14 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
         // Each round drops the pledges whose sponsors fell in the one before.
         for (int round = pledges.size(); round > 0; round--) pledges = sponsored(pledges, stayed, vouched);
         return Stream.of(stayed, vouched, nodes(pledges)).flatMap(List::stream).toList();
+    }
+
+    /** One that the latest configuration is dropping has still run since the committed one named it. */
+    private boolean hasStayed(int node) {
+        return configurations.getLast().on(node) != null
+                && configurations.stream()
+                        .map(each -> each.on(node))
+                        .allMatch(named -> named == null || of(node).selves().contains(named));
     }
 
     private List<Pledge> pledges(Collection<RecoveryReport> reports, LogPosition best) {
