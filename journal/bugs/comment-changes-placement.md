@@ -8,7 +8,9 @@
 
 **Cause.** A mark inside a word was kept, for `rack#1`, though the manual says that it begins a comment. Only `#` comments had their backslashes guarded.
 
-**Fix.** In a label, a mark that words follow begins a comment. One that a single word follows, as in `rack#a`, could be either, so it is refused. Backslashes are guarded after every mark that stands beside a space.
+**Fix.** A mark inside a label is refused unless only a number follows it. Backslashes are guarded after every mark that stands beside a space, but for a semicolon between seeds.
+
+An independent check found three faults in the first attempt, which took a mark with several words after it for a comment. That made one zone of `dc#east hall` and `dc#west hall`. It missed `box1;1st node`. And its guard broke a list of seeds that was continued after a semicolon.
 
 **Test.** `ConfigFileTest.aCommentNeitherJoinsALabelNorSwallowsTheNextLine`.
 

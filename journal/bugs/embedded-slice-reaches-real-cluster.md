@@ -12,4 +12,4 @@
 
 **Test.** `TestContextGuardTest`.
 
-**Cost.** An optional dependency on Spring's test library.
+**Cost.** An optional dependency on Spring's test library. A slice that sets the property and connects to an `EmbeddedCluster` of its own is now refused, as a whole application's test always was.

@@ -4,7 +4,7 @@
 
 **Found by** working out what the fix of [stray-seed-takes-writes](stray-seed-takes-writes.md) misses.
 
-**How it shows.** One of a program's seeds leads to another cluster, without credentials or with the same, and the rest are silent for a second. The program joins that cluster if just half of the seeds are silent, if the stray one is a proxy or a second name that its node does not advertise, or if that cluster has forgotten enough nodes for the silent seeds to have been its own.
+**How it shows.** One of a program's seeds leads to another cluster, without credentials or with the same, and the rest are silent for a second. The program joins that cluster if no more than half of the seeds are silent and no more than half refuse it, if the stray one is a proxy or a second name that its node does not advertise, or if that cluster has forgotten enough nodes for the silent seeds to have been its own.
 
 **Cause.** A program is given only addresses, and is promised that one live seed suffices. In each of these cases it sees just what it would see of its own cluster with the other seeds retired. So no rule can keep both promises.
 

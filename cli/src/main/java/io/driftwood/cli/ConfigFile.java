@@ -33,7 +33,8 @@ final class ConfigFile {
         String text = TextFiles.read(file);
         // A comment's backslashes are no escapes, and one at its end must not swallow the next line.
         text = text.replaceAll("(?m)^\\h*(#|;|//).*", "")
-                .replaceAll("(?m)((?:\\h(?:#|;|//|!)|[#;]\\h)[^\\\\\\r\\n]*)\\\\.*", "$1");
+                .replaceAll(
+                        "(?m)((?!\\h?;\\h*(?:\\S+:\\d|\\\\$))(?:\\h(?:#|;|//|!)|[#;]\\h)[^\\\\\\r\\n]*)\\\\.*", "$1");
         // Properties itself would keep only the last line of each name.
         var lines = new Properties() {
             @Override

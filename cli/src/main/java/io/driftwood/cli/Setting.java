@@ -26,7 +26,8 @@ record Setting(String name, String literal) {
     /** If the number were taken for a comment, {@code rack #1} and {@code rack #2} would be one label. */
     private static final Pattern NUMBERED_LABEL = Pattern.compile("([^#;]+\\s#\\d+\\w?)(\\s+[#;].*)?");
 
-    private static final Pattern WORD_AFTER_MARK = Pattern.compile("[#;]\\p{L}\\S*(\\s.*)?");
+    /** Taken for part of a label, a comment makes one machine look like two. The other mistake makes two look like one. */
+    private static final Pattern UNCLEAR_LABEL = Pattern.compile("[#;](?!\\d\\S*$)");
 
     static Setting of(String key, String literal) {
         String name = visible(key).toLowerCase(Locale.ROOT).replace('_', '-');
@@ -75,20 +76,13 @@ record Setting(String name, String literal) {
         if (value.matches(
                 "[=:>]\\s.*|=.*|.*\\s=.*|.*=\\s.*|.*\\s(listen|seeds|host|rack|zone|data|memory|cluster|http)=.*"))
             throw new IllegalArgumentException("write one setting on a line, as name = value");
-        return isLabel() ? withoutAttachedComment(value) : value;
+        if (isLabel() && UNCLEAR_LABEL.matcher(value).find())
+            throw new IllegalArgumentException("put a space before a comment, or put the label in quotes");
+        return value;
     }
 
     private boolean isLabel() {
         return name.matches("host|rack|zone");
-    }
-
-    /** As part of the label, a comment would make one machine look like two. */
-    private static String withoutAttachedComment(String label) {
-        Matcher comment = WORD_AFTER_MARK.matcher(label);
-        if (!comment.find()) return label;
-        if (comment.group(1) == null)
-            throw new IllegalArgumentException("put a space before a comment, or put the label in quotes");
-        return label.substring(0, comment.start());
     }
 
     @Override

@@ -117,13 +117,17 @@ class ConfigFileTest {
 
     @Test
     void aCommentNeitherJoinsALabelNorSwallowsTheNextLine() throws IOException {
-        for (String lines : List.of(
-                "host = box1;first node",
-                "host = box1#second node",
-                "memory = 256m ; see D:\\ops\\\nhost = box1",
-                "memory = 256m // D:\\ops\\\nhost = box1"))
-            assertEquals("box1", read("host", lines).node().site().host(), lines);
-        refused("in quotes", () -> read("host", "host = box1#first"));
+        for (String mark : List.of(";", "//"))
+            assertEquals(
+                    "box1",
+                    read("host", "memory = 256m " + mark + " see D:\\ops\\\nhost = box1")
+                            .node()
+                            .site()
+                            .host());
+        for (String label :
+                List.of("box1#first", "box1;first node", "box1;1st node", "box2## first node", "dc#east hall"))
+            refused("in quotes", () -> read("host", "host = " + label));
+        assertEquals(SEEDS, read("seeds", "seeds = a:1; b:2; \\\n  c:3").node().seeds());
     }
 
     @Test

@@ -496,7 +496,10 @@ final class Interpreter {
         long home = in.i64();
         int destination = in.u16();
         if (!first || in.hasMore()) throw new RequestFailure("a migration must be alone in its request");
-        if (destination == heap.shard()) return 0;
+        if (destination == heap.shard()) {
+            state.incoming.acceptForwarded(new long[] {heap.refAt(slot)}); // T7: this reports its last move as made.
+            return 0;
+        }
         if (destination == Refs.DIRECTORY) throw new RequestFailure("there is no shard " + destination);
         if (destination > Refs.MAX_SHARD) throw new RequestFailure(Limit.SHARD_NUMBER.exceededBy(destination));
         // Each step is repeated until it is answered, so a move that named no shard would never end.

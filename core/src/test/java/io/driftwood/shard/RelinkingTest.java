@@ -156,6 +156,15 @@ class RelinkingTest {
     }
 
     @Test
+    void aMoveThatFindsItsObjectAlreadyThereProvesTheEarlierOne() {
+        upgrade();
+        long copy = arrive(1);
+        rig.results(new Writer().code(Op.MIGRATE).i64(copy).i64(remote(1)).u16(Rig.SHARD));
+        salvage(NONE, OTHER);
+        assertEquals(Map.of(remote(1), copy), offers(FoundingPhase.RELINK));
+    }
+
+    @Test
     void aMemberGivesNoHintThatASalvageMayYetOverrule() {
         upgrade();
         long[] moved = {rig.allocate()};

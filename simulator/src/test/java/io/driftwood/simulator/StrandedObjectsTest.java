@@ -140,6 +140,18 @@ class StrandedObjectsTest {
     }
 
     @Test
+    void anObjectThatOnlyPassedThroughItIsFoundThroughItsBirthplace() {
+        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(7)));
+        await(scope.setRoot("moved", object));
+        await(scope.migrate(object, Place.onShard(2)));
+        AsyncScope other = connect("other");
+        await(other.migrate(requireNonNull(await(other.getRoot("moved"))), Place.onShard(3)));
+        world.runFor(SECOND);
+        var _ = net.drop(frame -> frame.group() == 2);
+        assertEquals(7, await(scope.getLong(object, 0)));
+    }
+
+    @Test
     @KnownBug("shards-4")
     void orIfItHasNone() {
         AsyncScope other = connect("reader");

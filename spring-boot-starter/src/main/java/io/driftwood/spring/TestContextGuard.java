@@ -1,6 +1,9 @@
 package io.driftwood.spring;
 
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
 import java.util.List;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.test.context.ContextConfigurationAttributes;
 import org.springframework.test.context.ContextCustomizer;
@@ -21,8 +24,19 @@ final class TestContextGuard implements ContextCustomizerFactory {
         @Override
         public void customizeContext(ConfigurableApplicationContext context, MergedContextConfiguration merged) {
             context.addBeanFactoryPostProcessor(beans -> {
-                if (OnEmbeddedCluster.isAskedFor(context.getEnvironment()))
-                    DriftwoodAutoConfiguration.refuseOtherClusters(beans);
+                Runnable guard = () -> {
+                    if (OnEmbeddedCluster.isAskedFor(context.getEnvironment()))
+                        DriftwoodAutoConfiguration.refuseOtherClusters(beans);
+                };
+                guard.run();
+                // A bean may set the property later, as a DynamicPropertyRegistrar does.
+                beans.addBeanPostProcessor(new BeanPostProcessor() {
+                    @Override
+                    public Object postProcessAfterInitialization(Object bean, String name) {
+                        if (bean instanceof Options || bean instanceof Driftwood) guard.run();
+                        return bean;
+                    }
+                });
             });
         }
     }

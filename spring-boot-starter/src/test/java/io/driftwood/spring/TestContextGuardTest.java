@@ -6,6 +6,7 @@ import io.driftwood.client.Options;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.test.context.SpringBootTest;
 import org.springframework.context.annotation.Bean;
+import org.springframework.test.context.DynamicPropertyRegistrar;
 import org.springframework.test.context.TestContextManager;
 
 class TestContextGuardTest {
@@ -22,6 +23,22 @@ class TestContextGuardTest {
     @Test
     void aTestWithNoAutoConfigurationIsStillKeptFromTheRealCluster() {
         var context = new TestContextManager(NamesItsClasses.class).getTestContext();
+        assertThatThrownBy(context::getApplicationContext).rootCause().hasMessageContaining("the bean 'real'");
+    }
+
+    static class Registrar {
+        @Bean
+        DynamicPropertyRegistrar late() {
+            return registry -> registry.add("driftwood.embedded.enabled", () -> true);
+        }
+    }
+
+    @SpringBootTest(classes = {Wiring.class, Registrar.class})
+    static class SetsItLate {}
+
+    @Test
+    void soIsOneWhosePropertyComesFromABean() {
+        var context = new TestContextManager(SetsItLate.class).getTestContext();
         assertThatThrownBy(context::getApplicationContext).rootCause().hasMessageContaining("the bean 'real'");
     }
 }

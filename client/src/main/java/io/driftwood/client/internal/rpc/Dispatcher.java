@@ -75,6 +75,7 @@ public final class Dispatcher implements OutcomeHandler {
     }
 
     /** The references in it must be held at this instant. */
+    @Override
     public void submit(Request request, long deadlineNs) {
         submit(request, deadlineNs, 0);
     }
@@ -316,10 +317,9 @@ public final class Dispatcher implements OutcomeHandler {
             }
 
             @Override
-            long followHint(long location, long next) {
+            void followHint(long next) {
                 isHinted = true;
                 lookAt(next);
-                return home;
             }
 
             @Override
@@ -471,7 +471,9 @@ public final class Dispatcher implements OutcomeHandler {
         request.sent = false;
         for (long location : request.sought().toArray()) {
             Long next = forwarders.get(location);
-            if (next != null) forwarding.put(request.followHint(location, next), next);
+            if (next == null) continue;
+            forwarding.put(request.soughtAt(location), next);
+            request.followHint(next);
         }
         dispatch(request);
     }

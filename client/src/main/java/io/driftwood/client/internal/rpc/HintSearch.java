@@ -2,16 +2,21 @@ package io.driftwood.client.internal.rpc;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.LeaderLocator;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.message.GetHintsMessage;
 import io.driftwood.wire.message.HintsMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +28,8 @@ import java.util.function.Predicate;
 final class HintSearch {
     private static final long SEARCH_NS = 100 * MS;
     private static final long REPEAT_NS = 500 * MS;
+
+    private static final int MAX_PROBES = 256;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
@@ -48,18 +55,23 @@ final class HintSearch {
         nextNs = loop.now();
     }
 
-    void askIfDue() {
+    void askIfDue(Consumer<RequestFrame> giveUp, OutcomeHandler handler) {
         if (loop.now() - nextNs < 0 || locator.protocol() < GetHintsMessage.SINCE_PROTOCOL) return;
         List<Request> waiting = retractable();
         // A long queue is gone through less often.
         nextNs = loop.now() + SEARCH_NS + 1000L * waiting.size();
         Set<Long> sought = new LinkedHashSet<>();
+        Map<Long, Long> remembered = new LinkedHashMap<>();
         for (Request request : waiting) {
-            if (sought.size() >= MessageType.MAX_REFS) break;
+            if (sought.size() >= MessageType.MAX_REFS || remembered.size() >= MAX_PROBES) break;
             if (loop.now() - request.nextHintSearchNs < 0) continue;
             request.nextHintSearchNs = loop.now() + REPEAT_NS;
-            request.sought().forEach(sought::add);
+            request.sought()
+                    .filter(sought::add)
+                    .filter(at -> request.soughtAt(at) != at)
+                    .forEach(at -> remembered.put(at, request.soughtAt(at)));
         }
+        remembered.forEach((at, home) -> askBirthplace(home, at, giveUp, handler));
         long[] refs = sought.stream().mapToLong(Long::longValue).toArray();
         for (int from = 0; from < refs.length; from += GetHintsMessage.MAX_REFS) {
             var question = new GetHintsMessage(
@@ -69,6 +81,22 @@ final class HintSearch {
                 if (member != null && member.isConnected()) member.send(encoder.frame(shard, question));
             }
         }
+    }
+
+    /** The program only remembers the object here. It may have moved on, and left no forwarder. */
+    private void askBirthplace(long id, long remembered, Consumer<RequestFrame> giveUp, OutcomeHandler handler) {
+        var probe = new ObjectProbe(id, id) {
+            @Override
+            void found(Presence presence, long next, Reader rest) {
+                if (presence != Presence.FORWARDED || next == remembered) return;
+                var hint = new HintsMessage(new Forwardings(new long[] {remembered, next}));
+                loop.after(0, () -> answered(hint, giveUp, handler));
+            }
+
+            @Override
+            protected void onFailure(CallFailure askedAgainLater) {}
+        };
+        handler.submit(probe, loop.now() + REPEAT_NS);
     }
 
     /** R6: a write that has been sent may have run, so it stays until the shard has answered. */

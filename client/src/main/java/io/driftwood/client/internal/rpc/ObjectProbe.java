@@ -19,6 +19,11 @@ abstract class ObjectProbe extends Request {
         lookAt(at);
     }
 
+    @Override
+    final long soughtAt(long location) {
+        return home;
+    }
+
     final void lookAt(long location) {
         at = location;
         where(new Where(Where.Kind.HOME, at));

@@ -21,5 +21,8 @@ interface OutcomeHandler {
     /** T8: the same, for one whose objects have left the shard, according to these forwarders. */
     void hinted(Request request, Map<Long, Long> forwarders);
 
+    /** Takes on a new one. */
+    void submit(Request request, long deadlineNs);
+
     void fail(Request request, CallFailure failure);
 }

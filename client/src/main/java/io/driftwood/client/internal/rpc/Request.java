@@ -435,10 +435,14 @@ public abstract class Request {
                 .mapToLong(this::aim);
     }
 
-    /** T8: a hint says that one of those leads on. Returns the object's id. */
-    long followHint(long location, long next) {
-        located = false;
+    /** The id of the object that it seeks at one of those. */
+    long soughtAt(long location) {
         return targetAimedAt(location);
+    }
+
+    /** T8: a hint says that one of those leads on. */
+    void followHint(long next) {
+        located = false;
     }
 
     /** A hash of the channel, the shard or the place that it may wait for. */

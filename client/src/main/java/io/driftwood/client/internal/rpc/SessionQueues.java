@@ -66,6 +66,7 @@ final class SessionQueues {
     void add(Request request) {
         Lane lane = request.writes ? writes : reads;
         request.queuedNs = loop.now();
+        request.nextHintSearchNs = loop.now();
         boolean mayGo = !request.isNewWork
                 || request.keepsPlace()
                 || (lane.isOpen() && !yieldsToCommits(lane) && sessions.takeNewWork());

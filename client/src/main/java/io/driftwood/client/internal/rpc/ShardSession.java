@@ -492,7 +492,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             for (Request request : queues.take(Request::canGoAnywhere))
                 sessions.handler().dispatch(request);
         }
-        if (gaveAway) hints.askIfDue();
+        if (gaveAway) hints.askIfDue(this::giveUp, sessions.handler());
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
     }
