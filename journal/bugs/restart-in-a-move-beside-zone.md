@@ -10,8 +10,8 @@
 
 **Fix.** A member has stayed if the committed configuration names it, and the latest names no other identity on its node. It has then run since before any entry that the best log could lack.
 
-The first attempt kept a leaving voter from being the sponsor. That changed nothing, since the recovery still lacked its majority. A learner says no farewell, though it may just have been promoted. A change for that was not kept, since the test passed without it.
+The first attempt kept a leaving voter from being the sponsor. That changed nothing, since the recovery still lacked its majority. A learner now says farewell too, since it may just have been promoted. That was first left out, as the test passed without it, until an independent check met the case on real processes.
 
-**Test.** `FarewellTest.aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode`.
+**Test.** `FarewellTest.aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode`, and the test of a learner before it.
 
-**Cost.** None.
+**Cost.** A node with a learner in a group that has no majority takes 12 s to stop, as one with a voter there does.

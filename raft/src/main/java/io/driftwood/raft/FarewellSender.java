@@ -50,7 +50,8 @@ final class FarewellSender {
         term = log.term();
         end = log.positionAt(log.lastIndex());
         unanswered = new ArrayList<>(end.configuration().voters());
-        if (!unanswered.remove(ended)) unanswered.clear();
+        // A learner may have been promoted in an entry that has yet to reach it.
+        if (!unanswered.remove(ended) && !end.configuration().learners().contains(ended)) unanswered.clear();
         send();
     }
 
@@ -58,7 +59,8 @@ final class FarewellSender {
         for (Identity voter : unanswered) sender.send(group, ended, voter, term, messageTo(voter));
         // A learner takes part in a recovery, and so must vouch too. It is not waited for.
         for (Identity learner : end.configuration().learners())
-            if (!unanswered.isEmpty()) sender.send(group, ended, learner, term, messageTo(learner));
+            if (!unanswered.isEmpty() && !learner.equals(ended))
+                sender.send(group, ended, learner, term, messageTo(learner));
     }
 
     private FarewellMessage messageTo(Identity member) {

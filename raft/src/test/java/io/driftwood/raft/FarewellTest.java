@@ -82,6 +82,25 @@ class FarewellTest {
     }
 
     @Test
+    void aLearnerCanRestartJustAsItIsPromotedBesideADeadNode() {
+        Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
+        cluster.run(300);
+        cluster.node(3).crash();
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(4).diskDelayNs = 5_000_000;
+        cluster.place(0, 1, 4, 3);
+        cluster.await("a learner", () -> cluster.node(4).status().members().contains(4));
+        cluster.node(1).pause(true);
+        cluster.run(30);
+        cluster.node(1).pause(false);
+        stop(cluster, 4);
+        cluster.node(4).start();
+        cluster.writing = true;
+        cluster.awaitWrite();
+    }
+
+    @Test
     void aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode() {
         for (int seed = 1; seed <= 15; seed++) {
             Cluster cluster = new Cluster(seed, 4, 3, ReplicationSettings.SMALL);
@@ -91,9 +110,7 @@ class FarewellTest {
             cluster.place(0, 1, 4, 3);
             cluster.await(
                     "a fourth voter", () -> cluster.node(1).status().voters().contains(4));
-            if (seed % 3 == 0) leaveOut(cluster, 4); // It may then not know that it has been promoted.
             cluster.run(seed % 5);
-            leaveOut(cluster);
             stop(cluster, 4);
             cluster.node(4).start();
             cluster.awaitWrite();
