@@ -12,17 +12,33 @@ import org.jspecify.annotations.Nullable;
  * changes hands. The coordinator tells the directory's nodes at each heartbeat, and they tell its successor.
  */
 final class AbsenceMemory {
+    private static final long PAUSE_NS = 2_000_000_000L;
+
     private final NodeContext self;
     private @Nullable Absences latest;
     private long heardAtNs;
+    private long ranAtNs;
+    private long wokeAtNs;
 
     AbsenceMemory(NodeContext self) {
         this.self = self;
+        ranAtNs = self.loop.nanoTime();
+        wokeAtNs = ranAtNs - PAUSE_NS;
+    }
+
+    /** T3. After a pause, the news in its sockets is older than it says, and so is its belief that it coordinates. */
+    private boolean hasJustWoken() {
+        long nowNs = self.loop.nanoTime();
+        long intervalNs =
+                self.settings.directory().intervalNs(self.map().nodes().size());
+        if (nowNs - ranAtNs > intervalNs + PAUSE_NS) wokeAtNs = nowNs;
+        ranAtNs = nowNs;
+        return nowNs - wokeAtNs < PAUSE_NS;
     }
 
     /** Call it before each heartbeat of this node's. */
     void passOn(@Nullable Coordinator local) {
-        if (self.map().protocol() < Absences.SINCE) return;
+        if (hasJustWoken() || self.map().protocol() < Absences.SINCE) return;
         long term = local != null ? local.term() : self.routes.term(Refs.DIRECTORY);
         if (latest != null && latest.term() < term) {
             var aged = new Absences(latest.term(), self.loop.nanoTime() - heardAtNs, latest.nodes());
@@ -35,11 +51,13 @@ final class AbsenceMemory {
 
     /** Call it with each heartbeat that this node takes as the coordinator. */
     void tell(int node, Link link, Coordinator local) {
-        if (self.map().protocol() >= Absences.SINCE
+        if (!hasJustWoken()
+                && self.map().protocol() >= Absences.SINCE
                 && self.map().directoryGroup().isOn(node)) link.send(new AbsenceNews(local.absences()).frame());
     }
 
     void heard(Absences news, @Nullable Coordinator local) {
+        if (hasJustWoken()) return;
         if (local != null) {
             local.inherit(news);
         } else if (latest == null || latest.term() <= news.term()) {

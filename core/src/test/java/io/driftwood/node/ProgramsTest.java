@@ -213,6 +213,23 @@ class ProgramsTest {
         }
     }
 
+    @Test
+    void norOnEitherSideOfAPauseOfItsMajority() {
+        for (int gapMs = 300; gapMs <= 1500; gapMs += 400) {
+            try (TestCluster cluster = TestCluster.of(3)) {
+                join(cluster, 1, 20_000);
+                cluster.run(14_000 * MS);
+                ClusterStatus status = cluster.status();
+                for (var node : status.nodes()) {
+                    if (node.id() == status.coordinator()) cluster.pause(node.address(), (20_000 + gapMs) * MS);
+                    if (node.id() == status.coordinator() % 3 + 1) cluster.pause(node.address(), 20_000 * MS);
+                }
+                cluster.run(33_000 * MS);
+                assertEquals(1, cluster.status().programs().size(), "the coordinator woke later by " + gapMs);
+            }
+        }
+    }
+
     private static void renewForASecond(TestCluster cluster, Joined... programs) {
         for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         cluster.run(1000 * MS);

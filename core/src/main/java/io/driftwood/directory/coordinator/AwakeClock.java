@@ -26,9 +26,12 @@ final class AwakeClock implements LongSupplier {
         isStarted = true;
     }
 
-    void tick() {
+    /** Returns how long it really is since the last tick. */
+    long tick() {
+        long sinceNs = loop.nanoTime() - tickedAtNs;
         awakeNs = getAsLong();
-        tickedAtNs = loop.nanoTime();
+        tickedAtNs += sinceNs;
+        return sinceNs;
     }
 
     @Override

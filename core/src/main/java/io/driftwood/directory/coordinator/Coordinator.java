@@ -116,10 +116,11 @@ public final class Coordinator {
     private void tick() {
         if (stopped) return;
         host.loop().schedule(host.settings().tickNs(), this::tick);
-        clock.tick();
+        boolean wasPaused = clock.tick() > SilenceLog.MIN_SILENCE_NS;
         if (gcCoordinator == null) {
             begin();
         } else {
+            if (wasPaused) leases.restartAll();
             leases.expireSilent();
             if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), gc());
             if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());

@@ -268,6 +268,14 @@ final class LeaseManager {
         to.send(body.frame(out, Refs.DIRECTORY));
     }
 
+    /** T3: any program may have been running while the coordinator was not. */
+    void restartAll() {
+        for (ProgramTable.ProgramEntry program : state.programs.all()) {
+            silences.heard(program.id());
+            lease(program.id()).heardAtNs = clockNs.getAsLong();
+        }
+    }
+
     void expireSilent() {
         silences.tick(this::silenceInTermNs);
         for (ProgramTable.ProgramEntry program : state.programs.all()) {

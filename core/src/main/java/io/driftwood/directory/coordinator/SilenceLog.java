@@ -24,7 +24,7 @@ final class SilenceLog {
     private static final int SINCE_PROTOCOL = 10;
 
     /** Several renewals. A shorter silence is not logged, and every program has this long to find a new coordinator. */
-    private static final long MIN_SILENCE_NS = 2_000_000_000L;
+    static final long MIN_SILENCE_NS = 2_000_000_000L;
 
     private static final long LOG_EVERY_NS = 1_000_000_000L;
 
