@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.wire.Bottleneck;
+import io.driftwood.wire.Demand;
 import io.driftwood.wire.message.ProgramHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,14 @@ final class CreditPool {
     /** While there is no queue, each session may send a few requests at once, however many sessions there are. */
     private static final int MIN_CALM_BYTES = 4 << 10;
 
+    /** However long round trips are. A frame has an eighth of a window and runs in one turn, which must not cost an election. */
+    private static final long MAX_WORK_NS = 250 * MS;
+
+    /** What a new leader grants until it has timed a frame: as much as a session has without asking. */
+    private static final int UNTIMED_BYTES = 16 << 10;
+
+    private static final double UNTIMED = 0;
+
     private final List<Share> shares = new ArrayList<>();
     private long lightBytes;
     private int heavyCount;
@@ -88,8 +97,8 @@ final class CreditPool {
 
     // Of the latest round. The first is 0 until there has been one.
     private long roundTripNs;
-    private double bytesPerWorkNs = Double.MAX_VALUE;
-    private double runnableBytes = MAX_BYTES;
+    private double bytesPerWorkNs = UNTIMED;
+    private double runnableBytes = UNTIMED_BYTES;
     private Bottleneck bottleneck = Bottleneck.NONE;
 
     /** A trial of twice the window. Its first round does not count, since that only fills it. */
@@ -122,6 +131,9 @@ final class CreditPool {
         long roundTripsNs;
         int roundTrips;
         long answeredBytes;
+        /** Those of them that cross a link, and are not just charged for each request. */
+        long carriedBytes;
+
         int frames;
         long insideNs;
         long workNs;
@@ -164,11 +176,19 @@ final class CreditPool {
     /** A frame took so long to run and to answer. */
     void worked(long ns) {
         round.workNs += ns;
+        // The end of the round is too late: by then each reply has granted credit for calls as cheap as they used to
+        // be.
+        double bytes = runnableBytes((double) round.answeredBytes / Math.max(1, round.workNs));
+        boolean isCostlier = round.workNs > QUEUE_NS && 2 * bytes < totalBytes();
+        if (isCostlier) bottleneck = Bottleneck.LOOP;
+        if (isCostlier || bytesPerWorkNs == UNTIMED) runnableBytes = bytes;
     }
 
-    /** A frame of this cost is about to be answered. */
-    void answered(Share share, long costBytes, long nowNs) {
+    /** A frame is about to be answered. */
+    void answered(Share share, long bytes, int requests, long nowNs) {
         advance(nowNs);
+        long costBytes = Demand.cost(bytes, requests);
+        round.carriedBytes += bytes;
         answeredBytes += costBytes;
         round.answeredBytes += costBytes;
         round.frames++;
@@ -252,7 +272,7 @@ final class CreditPool {
             noteAmple(previousNs);
         } else {
             steadyRounds = 0;
-            if (probe == null) resize(isLoopFull);
+            if (probe == null) resize(isLoopFull, (double) ended.carriedBytes / Math.max(1, ended.answeredBytes));
             else judge(probe, ended.answeredBytes, lengthNs);
         }
         dropIdleShares(nowNs);
@@ -261,8 +281,12 @@ final class CreditPool {
     /** A loop that is not full goes by the quicker of two rounds, since it may have lost its processor in one. */
     private void noteWork(double nextBytesPerWorkNs, boolean isLoopFull) {
         double speed = isLoopFull ? nextBytesPerWorkNs : Math.max(bytesPerWorkNs, nextBytesPerWorkNs);
-        runnableBytes = Math.clamp(speed * ceilingNs(), STEP_BYTES, MAX_BYTES);
+        runnableBytes = runnableBytes(speed);
         bytesPerWorkNs = nextBytesPerWorkNs;
+    }
+
+    private double runnableBytes(double speed) {
+        return Math.clamp(speed * Math.min(ceilingNs(), MAX_WORK_NS), STEP_BYTES, MAX_BYTES);
     }
 
     private double ceilingNs() {
@@ -280,16 +304,16 @@ final class CreditPool {
         roundsToProbe = FIRST_ROUNDS_TO_PROBE;
     }
 
-    private void resize(boolean isLoopFull) {
+    private void resize(boolean isLoopFull, double carriedShare) {
         // Less is done than before, so it is not that more is asked. That is taken on trust once, and must then be
         // proved.
         if (roundTripNs > ceilingNs() && !isLoopFull && usualBytesPerNs < 0.8 * calmBytesPerNs)
             acceptSlowWay(calmBytesPerNs);
         // The constant favours the smaller of the pools that have a link or a disk in common.
         windowBytes = Math.max(windowBytes / 2, usualBytesPerNs * ceilingNs() + STEP_BYTES);
-        // A large probe could hold up a full link for as long as an election. On a slow way the window soon shrinks to
-        // this.
-        boolean isSafe = usualBytesPerNs * roundTripNs < BURST_BYTES;
+        // A large probe could hold up a full link for as long as an election. But this rate has filled none before.
+        boolean isOldRate = usualBytesPerNs < 1.1 * calmBytesPerNs;
+        boolean isSafe = isOldRate || carriedShare * usualBytesPerNs * roundTripNs < BURST_BYTES;
         if (isLoopFull || !isSafe || roundTripNs < 0.8 * ceilingNs()) return;
         // Well over the ceiling, the window shrinks in every round, so a probe that has failed by chance must soon be
         // repeated.

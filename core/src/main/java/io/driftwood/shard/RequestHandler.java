@@ -15,7 +15,6 @@ import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.wire.Bottleneck;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Demand;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -331,7 +330,7 @@ final class RequestHandler {
         int count = interpreter.run(
                 body, SessionId.program(id), kind, out, number, collector.clientRoots(id), Integer.MAX_VALUE, null);
         requests += count;
-        readCredit.answered(client.readShare, Demand.cost(bytes + out.length(), count), sinceNs);
+        readCredit.answered(client.readShare, bytes + out.length(), count, sinceNs);
         replyAndPassOn(client, from, type == MessageType.PROVISIONAL_READ && count == 1);
         readCredit.worked(loop.nanoTime() - sinceNs);
         out.reset(MAX_IDLE_BYTES);
@@ -487,7 +486,7 @@ final class RequestHandler {
         collector.noteChange();
         ClientConnection client = clients.get(id);
         if (client == null) return;
-        writeCredit.answered(client.writeShare, Demand.cost(bytes + client.unloggedBytes, count), applyingSinceNs);
+        writeCredit.answered(client.writeShare, bytes + client.unloggedBytes, count, applyingSinceNs);
         client.unloggedBytes = 0;
         if (remoteCuts < FLOOD_CUTS) return;
         client.hasFlooded = true;

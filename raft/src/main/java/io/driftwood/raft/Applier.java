@@ -23,7 +23,7 @@ final class Applier {
 
     private static final int SLICE_ENTRIES = 256;
     /** M4. An entry's size says little of its cost, and the loop has other groups to serve. */
-    private static final long SLICE_NS = 5_000_000;
+    static final long SLICE_NS = 5_000_000;
 
     private static final int MAX_WAITING_ENTRIES = 8;
 

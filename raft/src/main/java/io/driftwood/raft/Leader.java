@@ -73,6 +73,10 @@ final class Leader implements Role {
     private long muteNs;
 
     private long seenCommitIndex;
+
+    /** In this turn. */
+    private long appliedForNs;
+
     private long waitingSinceNs;
     private long appendedNs;
     private final SendSpacing spacing = new SendSpacing();
@@ -308,7 +312,11 @@ final class Leader implements Role {
             waitingSinceNs = context.nowNs();
             late = false;
         }
-        boolean more = member.applier().advance(true);
+        // M4. Each acknowledgement comes here, and no heartbeat leaves until the turn ends. So they share one slice's
+        // time.
+        long startNs = context.loop().nanoTime();
+        boolean more = appliedForNs > Applier.SLICE_NS || member.applier().advance(true);
+        appliedForNs += context.loop().nanoTime() - startNs;
         StateMachine machine = member.applier().machine();
         if (serving == null && machine != null && member.applier().appliedIndex() >= firstIndex) {
             serving = machine;
@@ -328,6 +336,7 @@ final class Leader implements Role {
         consensus.durable(log.durableIndex());
         // The state machine's own end of turn has passed, so what is applied here needs another.
         boolean more = apply() || member.applier().appliedIndex() != appliedIndex;
+        appliedForNs = 0;
         more |= hold.endIfDue();
         if (unsealedIndex != 0 && log.commitIndex() >= unsealedIndex && transferee == null) {
             // Its lag tells a later full-restart recovery that the members which the configuration dropped need not be

@@ -4,13 +4,19 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static io.driftwood.simulator.world.World.US;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.testing.Slow;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -19,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A3 and promise 13: plain calls at a steady rate, as torture's probe makes them, to a cluster that becomes slow and is not full. */
 @Slow
@@ -84,6 +91,45 @@ class SlowClusterTest {
             slowDown(scene, 120, 0);
             assertNoneFailsInTheEnd(scene, probe(scene, 3 * PROBES_PER_SECOND));
         }
+    }
+
+    /** The second step makes round trips just as long as the shard would let a queue make them. */
+    @ParameterizedTest(name = "{0} writes a second")
+    @ValueSource(ints = {6000, 7000})
+    void aNetworkThatSlowsInStepsIsNoOverload(int perSecond) {
+        try (var scene = new ContentionScene(1, 200 * US, 1)) {
+            slowDisks(scene, 1);
+            Calls calls = writes(scene, 8, 5).atRate(perSecond);
+            SimulatedHost host = scene.net.host("program:7000");
+            scene.world.runFor(2 * SECOND);
+            host.delayPackets(15 * MS);
+            scene.world.runFor(3 * SECOND);
+            host.delayPackets(50 * MS);
+            scene.runFor(8);
+            assertEquals(0, failed(List.of(calls)), calls::toString);
+        }
+    }
+
+    @ParameterizedTest(name = "syncs of {0} ms meanwhile")
+    @ValueSource(longs = {40, 200})
+    void norIsASlowDiskForCallersWhoWereSlowToGather(long firstSyncMs) {
+        try (var scene = new ContentionScene(1, 200 * US, 1)) {
+            slowDisks(scene, firstSyncMs);
+            Calls calls = writes(scene, 500_000, 20);
+            for (int i = 0; i < 32; i++) scene.world.after(i * 15 * MS, () -> calls.by(1, 0));
+            scene.world.after(1480 * MS, () -> slowDisks(scene, 300));
+            assertFalse(scene.world.runUntil(() -> failed(List.of(calls)) > 0, 7 * SECOND), calls::toString);
+            assertTrue(calls.done() > 10, calls::toString);
+        }
+    }
+
+    private static Calls writes(ContentionScene scene, int valueBytes, int deadlineSeconds) {
+        scene.world.allowEvents(Long.MAX_VALUE);
+        AsyncScope heap =
+                scene.program.client.scope(Duration.ofSeconds(deadlineSeconds)).async();
+        byte[] value = new byte[valueBytes];
+        Ref object = scene.await(heap.allocate(Place.onShard(1), Draft.of().bytes(value)));
+        return scene.new Calls(_ -> heap.setBytes(object, 0, value));
     }
 
     /** Promise 20. The shard does 7,000 to 12,000 writes a second on such disks, since only so many may be unanswered. */

@@ -22,6 +22,8 @@ public final class SimulatedHost {
     /** Those of the build that is installed on it. */
     VersionRange versions;
 
+    long delayNs;
+
     private long tunnelFreeNs;
 
     /** 0 if its link has no limit. */
@@ -59,6 +61,11 @@ public final class SimulatedHost {
      */
     public void limitLink(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** From now on each of its packets takes so much longer, either way. */
+    public void delayPackets(long ns) {
+        delayNs = ns;
     }
 
     boolean hasLimitedLink() {

@@ -145,6 +145,10 @@ public final class SimulatedNetwork {
         return profile.latencyNs() / 4 + random.below(profile.latencyNs() * 3 / 4);
     }
 
+    private long latencyNs(SimulatedLink link) {
+        return latencyNs() + link.owner.host.delayNs + link.peer.delayNs;
+    }
+
     /** Sends one packet. */
     void transmit(SimulatedLink link, List<byte[]> frames) {
         SimulatedHost from = link.owner.host;
@@ -161,7 +165,7 @@ public final class SimulatedNetwork {
             else transmit(link, List.copyOf(frames), costs);
             return;
         }
-        link.lastArrivalNs = Math.max(link.lastArrivalNs, world.nowNs() + latencyNs());
+        link.lastArrivalNs = Math.max(link.lastArrivalNs, world.nowNs() + latencyNs(link));
         for (byte[] bytes : frames) {
             FrameInFlight frame = new FrameInFlight(from, link.peer, bytes);
             count(from.traffic(), frame.type(), bytes.length);
@@ -182,7 +186,8 @@ public final class SimulatedNetwork {
                 world.nowNs() + link.owner.spentNs(), costs.delays().tunnelNs());
         int bytes = PACKET_HEADER_BYTES + frames.getFirst().length;
         leavesNs = link.owner.host.passOut(leavesNs, bytes);
-        link.lastArrivalNs = Math.max(link.lastArrivalNs, leavesNs + latencyNs() + crossingNs(link, costs.delays()));
+        link.lastArrivalNs =
+                Math.max(link.lastArrivalNs, leavesNs + latencyNs(link) + crossingNs(link, costs.delays()));
         Runnable arrival = () -> {
             if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
         };

@@ -61,9 +61,7 @@ class CreditTest {
         assertNoQueueStands(costMs, cheapPerMs, 1);
     }
 
-    /** About half of all seeds fail. */
     @Test
-    @KnownBug("costly-flood-deposes-leaders")
     void norDoesOneOfCallsThatAreFiftyTimesAsCostly() {
         for (int seed = 1; seed <= 16; seed++) {
             assertNoQueueStands(5, 10, seed);
@@ -71,9 +69,21 @@ class CreditTest {
     }
 
     @Test
-    @KnownBug("costly-flood-deposes-leaders")
     void orThirtyTimes() {
         for (int seed = 1; seed <= 16; seed++) assertNoQueueStands(3, 10, seed);
+    }
+
+    /** The frames that are on their way as calls turn costly were sized for cheap ones, and each runs in one turn. */
+    @Test
+    @KnownBug("costly-frame-deposes-leader")
+    void callsThatTurnCostlyInAFloodDeposeNoLeader() {
+        try (var cluster = new FloodedCluster(Scarcity.LOOP, 1, 1, World.MS / 10)) {
+            cluster.offer(15, 1);
+            List<Long> terms = cluster.terms();
+            cluster.makeOneNodesRequestsCostlier(50);
+            cluster.offer(0.4, 3);
+            assertEquals(terms, cluster.terms());
+        }
     }
 
     private static void assertNoQueueStands(int costMs, int cheapPerMs, int seed) {

@@ -143,6 +143,10 @@ final class FloodedCluster implements AutoCloseable {
         for (Machine machine : cluster.machines()) machine.host().makeRequestsCostlier(times);
     }
 
+    void makeOneNodesRequestsCostlier(int times) {
+        cluster.machines().getLast().host().makeRequestsCostlier(times);
+    }
+
     /** As a Poisson process, at so many times the capacity in all. */
     Ended offer(double load, int seconds) {
         ended = new Ended(programs.size());

@@ -26,6 +26,9 @@ final class Lane {
     private static final int MAX_WRITE_FRAMES = 32;
     private static final int FRAMES_IN_A_WINDOW = 8;
 
+    /** A leader runs a frame in one turn. So one with more requests than this never has more than its part of the window. */
+    private static final int FEW_REQUESTS = 16;
+
     /** What a session has before its first reply, and at most after a rest. Otherwise a crowd could all spend old grants at once. */
     private static final int FIRST_CREDIT_BYTES = 16 << 10;
 
@@ -176,7 +179,7 @@ final class Lane {
             bytes += request.ops.length();
             spentBytes += cost(request.ops.length(), 1);
         } while (canTakeFrom(queue)
-                && (spentBytes < mostSpentBytes || bottleneck == Bottleneck.NONE)
+                && (spentBytes < mostSpentBytes || (bottleneck == Bottleneck.NONE && frame.size() < FEW_REQUESTS))
                 && frame.size() < mostRequests
                 && bytes + queue.element().ops.length() <= FRAME_BYTES);
         frame.costBytes = cost(bytes, frame.size());

@@ -20,6 +20,9 @@ final class LoadShedder {
     /** No queue is taken for an overload before it has stood for so long. */
     private static final long PATIENCE_NS = 400 * MS;
 
+    /** Nor before one part in so many of a call's time, which is longer only for a deadline beyond the default. */
+    private static final int PATIENCE_PARTS = 13;
+
     /** An overload is over when nothing has been refused for so long. */
     private static final long CALM_NS = 2000 * MS;
 
@@ -46,6 +49,10 @@ final class LoadShedder {
     private int firstRequests;
     private int burstRequests;
 
+    // The most that there have been since the queue began, and when there first were so many.
+    private int mostRequests;
+    private long grewNs;
+
     private int requests;
     private long begunWaitNs;
 
@@ -71,6 +78,10 @@ final class LoadShedder {
         this.requests = requests;
         this.begunWaitNs = begunWaitNs;
         if (isShedding(nowNs)) return;
+        if (state != State.QUEUEING || requests > mostRequests) {
+            mostRequests = requests;
+            grewNs = nowNs;
+        }
         if (Math.max(newWorkWaitNs, begunWaitNs) < QUEUE_NS) {
             if (state == State.FLOWING)
                 flowingRate = (flowingRate * PATIENCE_NS + resolved) / (PATIENCE_NS + nowNs - sinceNs);
@@ -109,7 +120,10 @@ final class LoadShedder {
         // Deadlines cap a backlog, so one that began long could never double.
         if (waitedNs > Math.max(MIN_HOPELESS_NS, timeLeftNs / 4 * 3)) return true;
         // Callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it.
-        if (state != State.QUEUEING || nowNs - sinceNs < PATIENCE_NS) return false;
+        if (state != State.QUEUEING || nowNs - sinceNs < Math.max(PATIENCE_NS, timeLeftNs / PATIENCE_PARTS))
+            return false;
+        // They may have been slow to gather, but by now they all have.
+        if (nowNs - grewNs > PATIENCE_NS) return false;
         if (requests > 2 * burstRequests && waitedNs > timeLeftNs / GROWN_PARTS) return true;
         // A steep overload can't be given so long, or what it let in meanwhile would reach its deadline.
         return 2 * requests > 3 * firstRequests
