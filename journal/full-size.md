@@ -68,7 +68,7 @@ So it is not the shards, the disks or the tunnel's own delay. Nor is it the mark
 4. It ends with hundreds of links in line. A round of 400 takes 100 ms, which is the size of delay that was seen. With 100 nodes it is at most 25 ms, which is under the least patience of 30, so the smaller run could not show this.
 
 Two more things fit. Four in five of the slowest replans had a frame sent twice, as happens at a change of route, against 6% to 15% on 100 machines. And whenever there was load, `status` called links down, though none had been cut.
-**No metric counts relayed routes or their changes,** so the run can't confirm it. Sharing machines may have set it off, and one process to a machine was not tried.
+**No metric counts relayed routes or their changes,** so the run can't confirm it. Sharing machines may have set it off, and one process to a machine was not tried. [sound-links-called-down](bugs/sound-links-called-down.md) has what the simulator later showed.
 
 **Admission then turns that delay into refusals,** where the first design queued, and did the whole rate at a median of 425 ms. Of the refusals that the bench showed, most blamed the program's own loop, which was running for under half of the time.
 Which rule refused how many is not known. The slowest replans also waited 0.9 s for blanks, and each step began at its worst, probably because pools shrink in the pause before it.

@@ -39,7 +39,7 @@ gives another run once any schedule changes. Replay them at the commit that is n
 ## From the last outside check, and from reading the changed tests
 
 - **A slow network was taken for an overload at `5cf348f0`** ([seed 8101](../results/outside.md#the-last-check)). After the round trip became 100 ms, the median call took 186, 234 and 303 ms in successive seconds, and then 2,093 were refused.
-  In each of the next nine seconds 17 to 852 more were, while calls took only 113 to 133 ms. So the credit seems to have stayed just short of the 700 or so calls that had to be in flight. That is a guess, and was not traced.
+  In each of the next nine seconds 17 to 852 more were, while calls took only 113 to 133 ms. So the credit seems to have stayed just short of the 700 or so calls that had to be in flight. That was right: see [slow-taken-for-overload](bugs/slow-taken-for-overload.md).
 - **A slow disk was not noticed on a crowded machine** (seed 8102). Its peers were slow too, which may be the whole reason.
 - **Four rewritten tests had each lost a check,** which they have again, and pass. `CreditTest` made calls 2 to 5 times as costly, where its predecessor made them 20 to 50, and bounded the median in place of the mean.
   `HeapTest` no longer outlived a generation one object at a time. `SweepPaceTest` tied only channels to the pace of allocation. `ShardModel` took from the product which claims clash, and `ClaimedUseTest` now states that.
@@ -78,4 +78,4 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
-- **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. It looks like the slow network that was taken for one, and was not traced.
+- **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. [slow-taken-for-overload](bugs/slow-taken-for-overload.md) has its likely cause.

@@ -116,7 +116,7 @@ class SlowClusterTest {
         try (var scene = new ContentionScene(1, 200 * US, 1)) {
             slowDisks(scene, firstSyncMs);
             Calls calls = writes(scene, 500_000, 20);
-            for (int i = 0; i < 32; i++) scene.world.after(i * 15 * MS, () -> calls.by(1, 0));
+            for (int i = 0; i < 32; i++) scene.world.after(i * 15L * MS, () -> calls.by(1, 0));
             scene.world.after(1480 * MS, () -> slowDisks(scene, 300));
             assertFalse(scene.world.runUntil(() -> failed(List.of(calls)) > 0, 7 * SECOND), calls::toString);
             assertTrue(calls.done() > 10, calls::toString);

@@ -57,6 +57,12 @@ final class GroupingRule {
                 ? framesPerPacket < MIN_FRAMES_PER_PACKET
                 : frames * 1e9 / periodNs < MARGIN_TO_RETRY * futileFramesPerS;
 
+        // Sent direct, frames beyond the budget wait until they share packets. Among hundreds of links that takes far
+        // longer than a relay.
+        double linksInLine = nodes * (1 - periodNs / Math.max(1.0, frames * (double) packetNs));
+        // Near links wait for no turn, so a process that sends far more packets than its budget has no such line.
+        boolean keepsToBudget = frames * packetNs < 2 * framesPerPacket * periodNs;
+        isFutile &= !keepsToBudget || linksInLine * costNs <= GROUPS_WAITED_FOR * groupSize * packetNs + hopNs;
         futileFramesPerS *= FORGETTING;
         periodsAgainst = (isScarce && isQuicker && !isFutile) == isOn ? 0 : periodsAgainst + 1;
         if (periodsAgainst < (isOn ? PERIODS_TO_END : PERIODS_TO_BEGIN)) return;

@@ -29,6 +29,9 @@ final class RouteTable {
     /** A silence that is shorter is more often a pause than a cut, and no detour helps with that. */
     private static final long DETOUR_AFTER_NS = 200_000_000;
 
+    /** A link is called down only once it has been silent for so long, and for two round trips through a relay besides. */
+    private static final long DOWN_AFTER_NS = 500_000_000;
+
     private static final long MIN_PROBE_GAP_NS = 40_000_000;
     private static final long MAX_PROBE_GAP_NS = 500_000_000;
     /** When many links are silent, the network is more likely overloaded than cut, and searching adds to that. */
@@ -275,7 +278,8 @@ final class RouteTable {
         route.direct.use();
         // One that has found its way goes on saying so, for the status.
         Neighbor through = relay != null ? relay : candidate(route);
-        if (through != null) probe(route, through, relay != null, nowNs);
+        boolean isCut = nowNs - route.foundCutNs < route.direct.unansweredNs(nowNs);
+        if (through != null) probe(route, through, relay != null && isCut, nowNs);
         return through != null;
     }
 
@@ -312,6 +316,7 @@ final class RouteTable {
         // N5: an answer from before the relay last gave up on the node says nothing of it now.
         if (pong.sentNs() - route.doubtedNs <= 0 || pong.sentNs() - nowNs > 0) return;
         Neighbor relay = toRelay.direct;
+        if (route.direct.unansweredNs(nowNs) > DOWN_AFTER_NS + 2 * (nowNs - pong.sentNs())) route.foundCutNs = nowNs;
         // N6: pings also wait behind a program's own requests. A detour would send all of those again, past the queue.
         boolean isAnswering = nowNs - route.answeredNs < DETOUR_AFTER_NS;
         boolean isNeeded = route.relay() == null && route.direct.isSilent() && !isAnswering;

@@ -27,6 +27,8 @@ final class RoutedLink implements ForwardingLink {
 
     long doubtedNs;
     long probedNs;
+    /** When a ping through a relay last showed the direct link to be cut, and not just slow. */
+    long foundCutNs;
     /** When the direct link was last pinged only to see that it is up. */
     long checkedNs;
 
@@ -57,6 +59,7 @@ final class RoutedLink implements ForwardingLink {
         answeredNs = nowNs;
         doubtedNs = nowNs - 1;
         probedNs = nowNs;
+        foundCutNs = nowNs;
         checkedNs = nowNs;
         shunsRelayUntilNs = nowNs;
     }

@@ -1,0 +1,125 @@
+package io.driftwood.simulator.timing;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.routing.FrameHandler;
+import io.driftwood.routing.NodeRouter;
+import io.driftwood.routing.ProgramRouter;
+import io.driftwood.routing.Router;
+import io.driftwood.simulator.world.CostModel;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.testing.Slow;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** N3, among 400 nodes on a network whose packets are scarce. Only the routers run, and each node answers whatever it is asked. */
+@Slow
+class RelayGroupsTest {
+    private static final int NODES = 400;
+
+    private final World world = new World(null);
+    private final SeededRandom random = new SeededRandom(1);
+    private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), CostModel.TUNNEL);
+    private final List<NodeEntry> nodes = IntStream.rangeClosed(1, NODES)
+            .mapToObj(id ->
+                    new NodeEntry(id, net.addHost("n" + id, Link.Role.NODE).address(), "n" + id))
+            .toList();
+    private final ClusterMap map = new ClusterMap(1, 1, nodes, new int[] {1}, List.of(), 0);
+    private int relayed;
+    private int answered;
+
+    @ParameterizedTest(name = "{0} frames a second")
+    @ValueSource(ints = {6000, 7000, 15_000})
+    void groupsAreKeptWhileDirectLinksWouldWaitInALongLine(int framesPerSecond) {
+        world.allowEvents(Long.MAX_VALUE);
+        nodes.forEach(this::startNode);
+        startProgram(framesPerSecond);
+        net.tapPackets(frames -> frames.forEach(frame -> {
+            if (frame.type() == MessageType.GET_MAP && frame.bytes()[0] == MessageType.RELAY.code()) relayed++;
+        }));
+        assertTrue(world.runUntil(() -> relayed > framesPerSecond / 2, 5 * SECOND), "groups are taken up");
+        for (int second = 0; second < 8; second++) {
+            relayed = 0;
+            world.runFor(SECOND);
+            assertNull(world.violation());
+            assertTrue(relayed > framesPerSecond / 2, relayed + " frames were relayed in second " + second);
+        }
+        assertTrue(answered > (world.nowNs() - 100 * MS) * framesPerSecond / SECOND, answered + " were answered");
+    }
+
+    private void startNode(NodeEntry node) {
+        SimulatedProcess process = net.host(node.address()).start(random.split());
+        FrameHandler echo = (_, _, from, _) -> from.send(new Writer().begin(MessageType.MAP, 0));
+        var router = new NodeRouter(process, process, new MemoryBudget(), (_, _) -> true, echo);
+        router.identify(node.id());
+        begin(process, router, (from, frame) -> {
+            MessageType type = MessageType.read(frame);
+            int group = frame.u16();
+            if (Router.takes(type)) router.receive(type, from, frame);
+            else echo.handle(type, group, router.answering(from), frame);
+        });
+    }
+
+    private void startProgram(int framesPerSecond) {
+        SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
+        var router = new ProgramRouter(process, process, (_, _, _, _) -> answered++, _ -> {});
+        router.identify(1, 0, 0);
+        begin(process, router, router::receive);
+        askForEver(process, router, SECOND / framesPerSecond);
+    }
+
+    private void askForEver(SimulatedProcess process, Router router, long gapNs) {
+        process.run(() -> router.link(random.pick(nodes).address()).send(new Writer().begin(MessageType.GET_MAP, 0)));
+        world.after(gapNs, () -> askForEver(process, router, gapNs));
+    }
+
+    private void begin(SimulatedProcess process, Router router, BiConsumer<Link, Reader> receiver) {
+        router.update(map);
+        process.begin(new Routing(router, receiver), () -> {});
+        stallNowAndThen(process);
+    }
+
+    /** For a third of the time, as on a machine that has more loops than cores. */
+    private void stallNowAndThen(SimulatedProcess process) {
+        world.after((long) (random.nextExponential() * 15 * MS), () -> {
+            process.pause();
+            world.after((long) (random.nextExponential() * 8 * MS), () -> {
+                process.resume();
+                stallNowAndThen(process);
+            });
+        });
+    }
+
+    private record Routing(Router router, BiConsumer<Link, Reader> receiver) implements Actor {
+        @Override
+        public void receive(Link from, Reader frame) {
+            receiver.accept(from, frame);
+        }
+
+        @Override
+        public void disconnected(Link link) {}
+
+        @Override
+        public boolean endTurn() {
+            router.flush();
+            return false;
+        }
+    }
+}
