@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
@@ -46,6 +47,21 @@ class PreparedPinsTest {
         Set<Long> marked = new HashSet<>();
         while (!rig.poll().passive()) marked.addAll(rig.acknowledgeMarks());
         assertEquals(1000, marked.size());
+    }
+
+    @Test
+    void andTheyDoNotStopALocalCollection() {
+        int width = 168_000;
+        for (int transaction = 1; transaction <= 4; transaction++) {
+            long array = rig.allocate(new long[width]);
+            Writer prepare = CommitRequests.prepare(transaction, 8000);
+            CommitWriter.setImage(prepare, array).i64(ObjectLayout.header(0, width, 0, 0));
+            for (int slot = 0; slot < width; slot++) prepare.i64(Refs.NULL);
+            rig.results(prepare);
+        }
+        long garbage = rig.allocate();
+        rig.updateRoots(0, new long[0]);
+        assertFalse(rig.follower.contains(garbage));
     }
 
     private long sortedByTrace(int width) {

@@ -57,6 +57,9 @@ public final class LocalCollector implements Tracer.Policy {
     /** References that this pass has yet to shade. It can't end before it has (L6). */
     private final LongQueue postponed = new LongQueue();
 
+    /** Those of prepared images have room of their own, or they could end every pass. The limit on locks bounds them. */
+    private int preparedRefs;
+
     /** An edge has gone that this pass could not take note of, so it must free nothing. */
     private boolean hasMissedOne;
 
@@ -151,14 +154,14 @@ public final class LocalCollector implements Tracer.Policy {
     /** As {@link #onDelete}, but in a later slice. If the object is freed meanwhile, its own edges come here in turn. */
     public void shadeLater(long ref) {
         if (stage != Stage.TRACING || !heap.isLocal(ref)) return;
-        if (postponed.size() < MAX_POSTPONED) postponed.add(ref);
+        if (postponed.size() < MAX_POSTPONED + preparedRefs) postponed.add(ref);
         else abandonTrace();
     }
 
     /** G11: the same for references that are only copied. Some may be null or remote. */
     private void shadeAllLater(LongBuffer refs) {
-        if (postponed.size() + refs.remaining() <= MAX_POSTPONED) postponed.addAll(refs);
-        else abandonTrace();
+        preparedRefs += refs.remaining();
+        postponed.addAll(refs);
     }
 
     /** L6: edges are going unseen, and one of them may be this trace's only path to a live object. */
@@ -217,6 +220,7 @@ public final class LocalCollector implements Tracer.Policy {
         tracer.begin(roots.walkPins());
         batcher.begin(heap.words());
         for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
+        preparedRefs = 0;
         roots.forEachTransitPin(shade, this::shadeAllLater);
         return true;
     }
