@@ -51,10 +51,13 @@ class PreparedPinsTest {
 
     @Test
     void andTheyDoNotStopALocalCollection() {
+        rig.openShards(5);
+        rig.switchTo(10);
         int width = 168_000;
         for (int transaction = 1; transaction <= 4; transaction++) {
             long array = rig.allocate(new long[width]);
-            Writer prepare = CommitRequests.prepare(transaction, 8000);
+            Writer prepare = new Writer();
+            CommitWriter.prepare(prepare, transaction, Rig.SHARD + transaction, 8000, false);
             CommitWriter.setImage(prepare, array).i64(ObjectLayout.header(0, width, 0, 0));
             for (int slot = 0; slot < width; slot++) prepare.i64(Refs.NULL);
             rig.results(prepare);
