@@ -8,8 +8,8 @@
 
 **Cause.** The lock was on the file, and the second process made a new one.
 
-**Fix.** The directory itself is locked too, with `flock`. To make the file again when it is missed would leave a gap for as long as the node was paused. The file stays, for earlier releases and for network file systems.
+**Fix.** A second file, `in-use`, is locked too. An `flock` on the directory came first, and caused [flock-wrapper-refused](flock-wrapper-refused.md) and [latin1-directory-refused](latin1-directory-refused.md). To make the file again when it is missed would leave a gap for as long as the node was paused. The first file stays, for earlier releases.
 
 **Test.** `DirectoryLockTest`.
 
-**Cost.** None.
+**Cost.** One more empty file. To delete both still lets a second node in.

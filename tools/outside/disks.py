@@ -75,7 +75,7 @@ class Disks(Nemesis):
         """Some of a running node's files are spoilt, cut short or deleted. It may mend them. Then it restarts, which must find the rest."""
         node = self._victim()
         self.notes["lost_disk"] = node.number
-        files = sorted(name for name in glob.glob(node.data + "/*") if os.path.basename(name) not in ("lock", "reserve"))
+        files = sorted(name for name in glob.glob(node.data + "/*") if os.path.basename(name) not in ("lock", "in-use", "reserve"))
         for name in self.dice.sample(files, min(self.dice.choice([2, 6, 100]), len(files))):
             with contextlib.suppress(FileNotFoundError), open(name, "r+b") as f:
                 at, how = int(os.path.getsize(name) * self.dice.random() ** 3), self.dice.randrange(3)

@@ -266,7 +266,7 @@ class ConversionStepsTest {
             for (Path each : all.toList()) {
                 Path copy = to.resolve(from.relativize(each));
                 if (Files.isDirectory(each)) Files.createDirectories(copy);
-                else if (each.endsWith("lock")) Files.createFile(copy);
+                else if (each.endsWith("lock") || each.endsWith("in-use")) Files.createFile(copy);
                 else Files.createLink(copy, each);
             }
         } catch (IOException e) {

@@ -14,25 +14,29 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * Keeps every other node, in this process or another, out of a data directory. It locks a file, which earlier releases and other machines
- * on a network file system see too. It also locks the directory, since somebody may delete that file.
- */
+/** Keeps every other node, in this process or another, out of a data directory. */
 public final class DirectoryLock implements Closeable {
     static final String FILE = "lock";
+
+    /** It is locked too, since somebody may take {@link #FILE} for stale and delete it. Earlier releases know only that one. */
+    private static final String SECOND_FILE = "in-use";
 
     /** A process gives up its lock by closing any channel on the file. So it never opens a second, not even to try it. */
     private static final Set<Object> HELD = ConcurrentHashMap.newKeySet();
 
     private final Object key;
     private final FileChannel channel;
-    private final Flock whole;
+    private final FileChannel second;
     private boolean closed;
 
-    private DirectoryLock(Object key, FileChannel channel, Flock whole) {
-        this.whole = whole;
+    private DirectoryLock(Object key, FileChannel channel, FileChannel second) {
         this.key = key;
         this.channel = channel;
+        this.second = second;
+    }
+
+    static boolean isOwn(String file) {
+        return file.equals(FILE) || file.equals(SECOND_FILE);
     }
 
     /** @throws StorageException if a node has it */
@@ -40,21 +44,23 @@ public final class DirectoryLock implements Closeable {
         Object key = Objects.requireNonNullElse(
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey(), directory.toRealPath());
         if (!HELD.add(key)) throw inUse(directory, "this process");
-        Flock whole = null;
+        FileChannel channel = null;
         try {
-            whole = Flock.tryTake(directory);
-            if (whole == null) throw inUse(directory, "another process");
-            return new DirectoryLock(key, lock(directory), whole);
+            channel = lock(directory, FILE);
+            return new DirectoryLock(key, channel, lock(directory, SECOND_FILE));
         } catch (IOException | RuntimeException e) {
-            if (whole != null) whole.close();
-            HELD.remove(key);
+            try {
+                if (channel != null) channel.close();
+            } finally {
+                HELD.remove(key);
+            }
             throw e;
         }
     }
 
-    private static FileChannel lock(Path directory) throws IOException {
-        FileChannel channel = FileChannel.open(directory.resolve(FILE), Set.of(WRITE, CREATE), OwnerOnly.FILE);
-        OwnerOnly.restrict(directory.resolve(FILE));
+    private static FileChannel lock(Path directory, String file) throws IOException {
+        FileChannel channel = FileChannel.open(directory.resolve(file), Set.of(WRITE, CREATE), OwnerOnly.FILE);
+        OwnerOnly.restrict(directory.resolve(file));
         if (channel.tryLock() != null) return channel;
         channel.close();
         throw inUse(directory, "another process");
@@ -68,8 +74,8 @@ public final class DirectoryLock implements Closeable {
     public synchronized void close() throws IOException {
         if (closed) return;
         closed = true;
-        try (whole) {
-            channel.close();
+        try (channel) {
+            second.close();
         } finally {
             HELD.remove(key);
         }

@@ -172,7 +172,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw e.getCause();
         }
         return names.stream()
-                .filter(name -> !name.equals(DirectoryLock.FILE) && !Seal.isOwn(name))
+                .filter(name -> !DirectoryLock.isOwn(name) && !Seal.isOwn(name))
                 .sorted()
                 .toList();
     }

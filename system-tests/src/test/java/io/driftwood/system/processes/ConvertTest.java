@@ -257,12 +257,12 @@ class ConvertTest extends ClusterCase {
         }
     }
 
-    /** A hash of each file but the lock. */
+    /** A hash of each file but the locks. */
     private static Map<String, Integer> nodesFiles(Path directory) throws IOException {
         Map<String, Integer> hashes = new TreeMap<>();
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(each -> !each.endsWith("lock")).toList())
-                hashes.put(file.getFileName().toString(), Arrays.hashCode(Files.readAllBytes(file)));
+            for (Path file : files.filter(each -> !each.endsWith("lock") && !each.endsWith("in-use"))
+                    .toList()) hashes.put(file.getFileName().toString(), Arrays.hashCode(Files.readAllBytes(file)));
         }
         return hashes;
     }
