@@ -10,7 +10,7 @@
 
 **Fix.** The planner's test of room now counts the disk that each node reports. A member that has refused its copy for a grace period goes to a node that has room, and more of it, so it can't go to and fro.
 
-That test is stricter than a node's own, since it allows two fifths of the disk whatever the shards' sizes. To insist on it would have stopped repairs that used to work, or put two members on one host. So if no node that is as far from the other members passes it, a repair or a drain tries one anyway. Balancing never does.
+That test is stricter than a node's own, since it allows two fifths of the disk whatever the shards' sizes. To insist on it would have stopped repairs that used to work, or put two members on one host. So if no node that is as far from the other members passes it, a repair or a drain tries one anyway. That was too narrow: see [third-host-not-used](third-host-not-used.md).
 
 **Tests.** `ShortOfRoomTest.orOnceAnotherHas` and `aNodeWhoseDiskHasRoomIsChosenFirst`.
 

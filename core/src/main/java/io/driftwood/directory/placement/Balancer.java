@@ -53,10 +53,10 @@ final class Balancer {
         loosestFirst.sort(Comparator.<NodeModel>comparingInt(node -> node.ties(group, null))
                 .thenComparingInt(node -> -node.load()));
         for (NodeModel member : loosestFirst) {
-            NodeModel target =
-                    PlacementPlanner.best(model, group, member, node -> node.canTake(group) || node.hasRoomFor(group));
+            var candidates = PlacementPlanner.candidates(model, group, member, node -> node.isWorthTrying(group));
+            NodeModel target = PlacementPlanner.best(model, group, member, candidates);
             if (target == null || group.sharing(target, member) >= group.sharing(member, member)) continue;
-            if (!target.canTake(group)) return true;
+            if (!target.mayTry(group)) return true;
             model.replace(group, member, target);
             steps--;
             if (!group.isAtRest()) break;

@@ -86,11 +86,19 @@ final class PlacementModel {
 
         /** As {@link #canTake}, whatever its disk has. */
         boolean mayTry(GroupModel group) {
-            return incoming < MAX_INCOMING && hasMemoryFor(group);
+            return canTake(group) || (incoming < MAX_INCOMING && hasMemoryFor(group));
         }
 
         boolean hasRoomFor(GroupModel group) {
             return hasMemoryFor(group) && room.hasDiskFor(bytesOf(held()), group.bytes);
+        }
+
+        /** Its disk need not be sure to hold the member, but is not sure to refuse it either. */
+        boolean isWorthTrying(GroupModel group) {
+            if (canTake(group) || hasRoomFor(group)) return true;
+            return hasMemoryFor(group)
+                    && room.mayHaveDiskFor(
+                            heldWith(group).mapToLong(shard -> shard.bytes).summaryStatistics());
         }
 
         boolean hasMemoryFor(GroupModel group) {
@@ -99,9 +107,11 @@ final class PlacementModel {
         }
 
         private long[] tableBytesWith(GroupModel group) {
-            return Stream.concat(held().stream(), Stream.of(group))
-                    .mapToLong(shard -> shard.tableBytes)
-                    .toArray();
+            return heldWith(group).mapToLong(shard -> shard.tableBytes).toArray();
+        }
+
+        private Stream<GroupModel> heldWith(GroupModel group) {
+            return Stream.concat(held().stream(), Stream.of(group));
         }
 
         long memoryBytes() {

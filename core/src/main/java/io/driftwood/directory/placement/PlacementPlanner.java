@@ -163,18 +163,35 @@ public final class PlacementPlanner {
         return null;
     }
 
-    /**
-     * If no disk that is as far from the other members is sure to hold this one, one is tried all the same. It may, and its node refuses a
-     * copy that it can't (S9).
-     */
+    /** For a member that the group needs. It may wait at a node that refuses it, which then says that it lacks room. */
     private @Nullable NodeModel bestEffort(GroupModel group, @Nullable NodeModel replaced) {
-        NodeModel sure = best(model, group, replaced, node -> group.votes(node) || node.hasRoomFor(group));
-        int sharing = sure == null ? Integer.MAX_VALUE : group.sharing(sure, replaced);
+        return bestNow(group, replaced, _ -> true);
+    }
+
+    /** For a move that is not worth making to a node that is sure to refuse it. */
+    private @Nullable NodeModel bestTarget(GroupModel group, NodeModel replaced, Predicate<NodeModel> suits) {
+        return bestNow(group, replaced, suits.and(node -> node.isWorthTrying(group)));
+    }
+
+    /** The best of the candidates that are not busy with copies. */
+    private @Nullable NodeModel bestNow(GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> suits) {
         return best(
                 model,
                 group,
                 replaced,
-                node -> node.canTake(group) || (node.mayTry(group) && group.sharing(node, replaced) < sharing));
+                candidates(model, group, replaced, suits).and(node -> node.mayTry(group)));
+    }
+
+    /**
+     * The suitable nodes with room for a member. One whose disk is not sure to hold it counts if it is further from the other members than
+     * any that is. It may hold it, and refuses a copy that it can't (S9).
+     */
+    static Predicate<NodeModel> candidates(
+            PlacementModel model, GroupModel group, @Nullable NodeModel replaced, Predicate<NodeModel> suits) {
+        Predicate<NodeModel> isSure = node -> node.canTake(group) || node.hasRoomFor(group);
+        NodeModel sure = best(model, group, replaced, suits.and(isSure));
+        int sharing = sure == null ? Integer.MAX_VALUE : group.sharing(sure, replaced);
+        return suits.and(isSure.or(node -> group.sharing(node, replaced) < sharing && node.hasMemoryFor(group)));
     }
 
     /** It goes only to a disk with more room, so that it can't go to and fro between two that refuse it. */
@@ -183,13 +200,10 @@ public final class PlacementPlanner {
         NodeModel full =
                 first(shard, node -> node.liveness == Liveness.UP && model.seen.hasRefused(node.id(), shard.id));
         if (full == null) return;
-        NodeModel target = best(
-                model,
-                shard,
-                full,
-                node -> shard.votes(node)
-                        || (node.hasRoomFor(shard) && node.room.freeDiskBytes() > full.room.freeDiskBytes()));
-        if (target == null || !target.canTake(shard)) return;
+        Predicate<NodeModel> suits = node -> shard.votes(node)
+                || (node.isWorthTrying(shard) && node.room.freeDiskBytes() > full.room.freeDiskBytes());
+        NodeModel target = best(model, shard, full, candidates(model, shard, full, suits));
+        if (target == null || !target.mayTry(shard)) return;
         model.replace(shard, full, target);
         steps--;
     }
@@ -207,7 +221,7 @@ public final class PlacementPlanner {
                 ? node -> group.members.size() <= REPLICATION_FACTOR
                         || 2 * (group.membersIn(node.zone) + 1) <= group.members.size()
                 : node -> node.fill(group.bytes) <= MAX_STOPGAP_FILL;
-        return best(model, group, leaving, suits.and(node -> node.canTake(group)));
+        return bestTarget(group, leaving, suits);
     }
 
     /**
@@ -232,7 +246,7 @@ public final class PlacementPlanner {
         for (GroupModel shard : largestFirst) {
             if (steps == 0 || node.fill(0) <= 1) return;
             boolean canMove = shard.isAtRest() || shard.lacksOnly(node);
-            NodeModel target = canMove && shard.bytes > 0 ? bestTarget(model, shard, node) : null;
+            NodeModel target = canMove && shard.bytes > 0 ? bestTarget(shard, node, _ -> true) : null;
             if (target == null || shard.sharing(target, node) > shard.sharing(node, node)) continue;
             model.replace(shard, node, target);
             steps--;
@@ -245,7 +259,7 @@ public final class PlacementPlanner {
         if (!group.members.containsAll(model.usable)) return null;
         return model.nodes.stream()
                 .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node))
-                .filter(node -> node.canTake(group) || node.mayTry(group))
+                .filter(node -> node.mayTry(group))
                 .min(Comparator.comparing(node -> !node.canTake(group)))
                 .orElse(null);
     }
@@ -260,11 +274,6 @@ public final class PlacementPlanner {
             if (wanted.test(member)) return member;
         }
         return null;
-    }
-
-    /** The best node to join the group, in a member's place or not, if any has room and is not busy with copies. */
-    static @Nullable NodeModel bestTarget(PlacementModel model, GroupModel group, @Nullable NodeModel replaced) {
-        return best(model, group, replaced, node -> node.canTake(group));
     }
 
     /** A node that is short of members and shares other shards with these comes before an idler one, so that trios form again. */

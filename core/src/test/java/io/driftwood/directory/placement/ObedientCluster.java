@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeObservations;
+import io.driftwood.storage.DiskBudget;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Site;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster that does at once whatever the map says. */
 final class ObedientCluster implements NodeObservations {
@@ -30,6 +33,11 @@ final class ObedientCluster implements NodeObservations {
     final Set<Integer> restarted = new HashSet<>();
     final Map<Integer, Long> bytes = new HashMap<>();
     final Map<Integer, Long> rates = new HashMap<>();
+
+    /** By node. Nothing is known of the others' disks. */
+    final Map<Integer, Long> disks = new HashMap<>();
+
+    final Set<Integer> refusing = new HashSet<>();
 
     /** The limits of leaders that have yet to hear of the latest map. */
     final Map<Integer, Long> lagging = new HashMap<>();
@@ -158,6 +166,18 @@ final class ObedientCluster implements NodeObservations {
     @Override
     public long limitBytes(ShardEntry shard) {
         return lagging.getOrDefault(shard.id(), shard.limitBytes());
+    }
+
+    @Override
+    public @Nullable DiskStats disk(int node) {
+        Long limit = disks.get(node);
+        if (limit == null) return null;
+        return new DiskStats(0, limit, 0, DiskBudget.stateLimitBytes(limit), true, DiskStats.NOT_FILLING);
+    }
+
+    @Override
+    public boolean hasRefused(int node, int group) {
+        return refusing.contains(node) && bytes(group) > 0;
     }
 
     @Override
