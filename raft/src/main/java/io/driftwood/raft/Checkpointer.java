@@ -33,6 +33,9 @@ final class Checkpointer {
 
     private static final int MAX_REPEAT_BYTES = 32 << 20;
 
+    /** By this part, a checkpoint may come out larger than was reckoned. */
+    private static final int MARGIN_PART = 16;
+
     /** K2. Whoever wants a checkpoint of the state at a cut. */
     interface CutListener {
         boolean wants(long index);
@@ -95,8 +98,15 @@ final class Checkpointer {
     /** What a checkpoint would take now, erring on the high side. */
     long nextBytes(@Nullable StateMachine machine) {
         if (machine == null) return currentBytes();
-        long bytes = machine.sizeBytes() + unlimitedBytes(machine);
-        return bytes + bytes / 16;
+        return withMargin(machine.sizeBytes() + unlimitedBytes(machine));
+    }
+
+    static long withMargin(long bytes) {
+        return bytes + bytes / MARGIN_PART;
+    }
+
+    static long withoutMargin(long bytes) {
+        return bytes - bytes / (MARGIN_PART + 1);
     }
 
     /** How much of that no limit counts. Of a state that is not loaded, it could be all. */

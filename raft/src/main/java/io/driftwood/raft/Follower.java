@@ -65,7 +65,9 @@ final class Follower implements Role, SnapshotReceiver.Host {
     @Override
     public boolean admits(long copyBytes) {
         DiskBudget budget = member.context().storage().budget();
-        boolean fits = budget.admitCopy(member.applier().checkpointBytes(), copyBytes);
+        // A new member can go elsewhere, so it is refused unless it fits as it will be counted once it is loaded.
+        long countedBytes = log.lastIndex() == 0 ? Checkpointer.withMargin(copyBytes) : copyBytes;
+        boolean fits = budget.admitCopy(member.applier().checkpointBytes(), countedBytes);
         if (!fits && refusedBytes == 0) member.note("has no room yet for a copy of " + copyBytes + " bytes");
         refusedBytes = fits ? 0 : copyBytes;
         return fits;

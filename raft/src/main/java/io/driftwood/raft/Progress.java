@@ -389,7 +389,13 @@ final class Progress {
         if (context.nowNs() - snapshotEndedNs <= settings.electionNs()) return;
         goBackTo(probedIndex);
         state = State.SNAPSHOT;
-        snapshot = new SnapshotSender(log, sender, context.clock(), context.catchUp(), to);
+        snapshot = new SnapshotSender(
+                log,
+                sender,
+                context.clock(),
+                context.catchUp(),
+                to,
+                Checkpointer.withoutMargin(applier.checkpointBytes()));
     }
 
     void snapshotAcknowledged(InstallSnapshotAckMessage ack) {

@@ -117,6 +117,35 @@ class ShortOfRoomTest extends ThreeNodeCase {
         assertTrue(cluster.membersOf(SHARD).contains(spares.get(1 - full)), cluster::describe);
     }
 
+    @Test
+    void aRepairDoesNotFillANodeThatHasRoomOnlyForAnOldCheckpoint() {
+        assertRepairLeavesTheSpareWriting(PAGES, 2000 << 10);
+    }
+
+    @Test
+    @KnownBug("small-shard-fills-a-node")
+    void norOneThatIsSentTheShardAsEntries() {
+        assertRepairLeavesTheSpareWriting(28, 100 << 10);
+    }
+
+    private void assertRepairLeavesTheSpareWriting(int pages, int freeBytes) {
+        cluster.addMachine();
+        AsyncScope heap = connectOnceAtRest().scope().async();
+        for (int i = 0; i < pages; i++)
+            await(heap.allocate(Place.onShard(SHARD), Draft.of().bytes(page())));
+        Machine spare = cluster.machines().stream()
+                .filter(each -> !cluster.membersOf(SHARD).contains(each))
+                .findFirst()
+                .orElseThrow();
+        spare.disk().leaveFree(freeBytes);
+        ServerNode node = requireNonNull(spare.node());
+        destroyAMember();
+        assertFalse(node.health().toString().contains("for checkpoints"), "full before the repair");
+        world.runFor(20 * SECOND);
+        String health = node.health().toString();
+        assertFalse(health.contains("for checkpoints"), health);
+    }
+
     /** Returns once the map has put another in its place. */
     private void destroyAMember() {
         Machine member = cluster.membersOf(SHARD).getLast();

@@ -6,8 +6,8 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * One chunk of a snapshot. Number 0 is the {@link LogPosition} that it stands for, and then its size as an {@code i64}.
- * The last is empty.
+ * One chunk of a snapshot. Number 0 is the {@link LogPosition} that it stands for, and then as an {@code i64} its size,
+ * or the state's if that has grown since. The last is empty.
  *
  * @param transfer tells one sending of a snapshot from another in the same term; a later one is higher
  * @param bytes as they are in the sender's file, so packed if that is shorter

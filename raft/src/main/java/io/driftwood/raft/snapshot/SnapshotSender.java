@@ -50,8 +50,13 @@ public final class SnapshotSender {
     private long progressNs;
     private long resentNs;
 
-    /** Starts sending the log's checkpoint. */
-    public SnapshotSender(RaftLog log, MemberSender sender, TurnClock clock, Throttle throttle, Identity to) {
+    /**
+     * Starts sending the log's checkpoint.
+     *
+     * @param stateBytes what one would take now. The member needs room for that, since the entries in between will follow (S9)
+     */
+    public SnapshotSender(
+            RaftLog log, MemberSender sender, TurnClock clock, Throttle throttle, Identity to, long stateBytes) {
         this.sender = sender;
         this.clock = clock;
         this.throttle = throttle;
@@ -64,7 +69,7 @@ public final class SnapshotSender {
         byte[] position = checkpoint.metadata();
         byte[] opening = new Writer()
                 .raw(position, 0, position.length)
-                .i64(checkpoint.unpackedBytes())
+                .i64(Math.max(checkpoint.unpackedBytes(), stateBytes))
                 .toArray();
         add(opening, opening.length, false);
     }

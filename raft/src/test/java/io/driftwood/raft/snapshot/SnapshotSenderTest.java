@@ -62,7 +62,7 @@ class SnapshotSenderTest {
 
         long transfer = clock.nowNs();
         var member = new MemberSender(new RaftSender(_ -> link), 1, log, new Identity(1, 1));
-        var sender = new SnapshotSender(log, member, clock, new Throttle(clock, Long.MAX_VALUE), new Identity(2, 2));
+        var sender = new SnapshotSender(log, member, clock, new Throttle(clock, Long.MAX_VALUE), new Identity(2, 2), 0);
         loop.run(1_000_000_000, sender::advance);
         assertEquals(3, link.frames, "its position, and two chunks");
         sender.acknowledged(new InstallSnapshotAckMessage(transfer, 2));
