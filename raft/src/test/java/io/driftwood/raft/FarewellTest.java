@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -90,7 +91,9 @@ class FarewellTest {
         cluster.run(1000);
         cluster.node(4).diskDelayNs = 5_000_000;
         cluster.place(0, 1, 4, 3);
-        cluster.await("a learner", () -> cluster.node(4).status().members().contains(4));
+        cluster.await(
+                "a learner",
+                () -> requireNonNull(cluster.node(4).status()).members().contains(4));
         cluster.node(1).pause(true);
         cluster.run(30);
         cluster.node(1).pause(false);
@@ -106,10 +109,11 @@ class FarewellTest {
             Cluster cluster = new Cluster(seed, 4, 3, ReplicationSettings.SMALL);
             cluster.run(300);
             cluster.node(3).crash();
-            cluster.run(seed % 2 * 1000);
+            cluster.run(seed % 2 * 1000L);
             cluster.place(0, 1, 4, 3);
             cluster.await(
-                    "a fourth voter", () -> cluster.node(1).status().voters().contains(4));
+                    "a fourth voter",
+                    () -> requireNonNull(cluster.node(1).status()).voters().contains(4));
             cluster.run(seed % 5);
             stop(cluster, 4);
             cluster.node(4).start();
