@@ -12,6 +12,8 @@
 
 An independent check found three faults in the first attempt, which took a mark with several words after it for a comment. That made one zone of `dc#east hall` and `dc#west hall`. It missed `box1;1st node`. And its guard broke a list of seeds that was continued after a semicolon.
 
+The scripts that showed it can no longer run, since their nodes refuse to start.
+
 **Test.** `ConfigFileTest.aCommentNeitherJoinsALabelNorSwallowsTheNextLine`.
 
 **Cost.** A label such as `rack#a` now needs the quotes that the manual asks for.

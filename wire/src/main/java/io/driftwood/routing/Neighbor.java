@@ -51,8 +51,8 @@ final class Neighbor implements ForwardingLink {
     boolean isDestination;
     Party program = Party.NONE;
 
-    /** Kept by RelayQueues. */
-    long trickledUntilNs;
+    /** Kept by RelayQueues, for small frames and for large. */
+    final long[] trickledUntilNs;
 
     private final Consumer<Neighbor> joinLine;
     private final Writer copy;
@@ -82,7 +82,7 @@ final class Neighbor implements ForwardingLink {
         this.joinLine = joinLine;
         pingedNs = nowNs - PING_NS;
         usedNs = nowNs - IN_USE_NS;
-        trickledUntilNs = nowNs;
+        trickledUntilNs = new long[] {nowNs, nowNs};
     }
 
     @Override

@@ -36,6 +36,9 @@ final class RelayQueues {
     /** Replication can keep a link crowded by itself. Frames up to this size then trickle onto it, at 250 KB a second. */
     private static final int MAX_SMALL_BYTES = 4 << 10;
 
+    /** Larger ones have a trickle of their own, once they have waited so long. */
+    private static final long LARGE_WAIT_NS = 250_000_000;
+
     private static final long TRICKLE_NS_PER_BYTE = 4000;
     private static final long TRICKLE_BURST_NS = 50_000_000;
 
@@ -121,7 +124,7 @@ final class RelayQueues {
             HeldFrame frame = queue.frames.element();
             int length = frame.bytes.length;
             if (nowNs - frame.sinceNs < MAX_WAIT_NS) {
-                if (flow.node.queuedBytes() >= MAX_LINK_BYTES && !takeTrickle(flow.node, length, nowNs)) continue;
+                if (flow.node.queuedBytes() >= MAX_LINK_BYTES && !takeTrickle(flow.node, frame, nowNs)) continue;
                 flow.node.hurry();
                 flow.node.send(frame.bytes, 0, length);
             }
@@ -136,10 +139,12 @@ final class RelayQueues {
         pollSoon();
     }
 
-    private static boolean takeTrickle(Neighbor node, int bytes, long nowNs) {
-        long savedNs = Math.min(nowNs - node.trickledUntilNs, TRICKLE_BURST_NS);
-        if (bytes > MAX_SMALL_BYTES || savedNs < 0) return false;
-        node.trickledUntilNs = nowNs - savedNs + bytes * TRICKLE_NS_PER_BYTE;
+    private static boolean takeTrickle(Neighbor node, HeldFrame frame, long nowNs) {
+        boolean isLarge = frame.bytes.length > MAX_SMALL_BYTES;
+        int lane = isLarge ? 1 : 0;
+        long savedNs = Math.min(nowNs - node.trickledUntilNs[lane], TRICKLE_BURST_NS);
+        if (savedNs < 0 || (isLarge && nowNs - frame.sinceNs < LARGE_WAIT_NS)) return false;
+        node.trickledUntilNs[lane] = nowNs - savedNs + frame.bytes.length * TRICKLE_NS_PER_BYTE;
         return true;
     }
 }

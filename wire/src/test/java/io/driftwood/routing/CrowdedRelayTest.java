@@ -117,6 +117,15 @@ class CrowdedRelayTest implements Loop {
     }
 
     @Test
+    void butNotForEver() {
+        crowdADetour();
+        for (int i = 0; i < 3; i++)
+            route(PROGRAM).send(new Writer().begin(MessageType.WRITE, i).bytes(new byte[10_000]));
+        ask(PROGRAM, 100);
+        assertEquals(List.of(0, 1, 2), party(DESTINATION).written);
+    }
+
+    @Test
     void soDoLargeAnswers() {
         crowdADetour();
         for (int i = 0; i < 6; i++) route(PROGRAM).send(new Writer().begin(MessageType.READ, i));
