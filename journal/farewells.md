@@ -28,9 +28,8 @@ Here the members prove the first half themselves. Take the first committed entry
 
 Without the sponsor, A and C could be cut off from each other, and each go on with a successor of B, the second on a snapshot.
 
-**A sponsor that stops hands its part on** ([sponsor-restarts](bugs/sponsor-restarts.md)). Step 2 needs any two recoveries that rest on one farewell to have had the same sponsor, and that still holds.
-The part goes to one identity only, the stopping member's own sponsor. It goes after the giver has ended its identity and stopped taking part, so no recovery that counted the giver's voucher can get its vote any more. And it goes only if the giver has voted in no recovery since that farewell.
-So the holders form one chain, of which only the last can have voted. The receiver takes the part only for a farewell that it heard itself, and compares the successor with it as before.
+**A sponsor that stops hands nothing on.** It once did ([sponsor-restarts](bugs/sponsor-restarts.md)), and beside [pledges](pledges.md) that gave one identity [two sponsors](bugs/two-sponsors.md). Pledges now cover that case.
+Step 2 also holds if R rested on the pledge, since that names the same sponsor.
 
 One case is outside the argument, as it was under R9. An operator declares the sponsor gone while it is running, the group goes on by that excuse, B is then put back to a snapshot of that very stop, and the two meet with no third.
 To keep that narrow, a farewell lapses once the group has had a leader for ten election timeouts after it.

@@ -1,6 +1,6 @@
 # A farewell that outlasts the last running member
 
-**Decision.** A member that ends its identity also writes that on its own disk, with the name of its one sponsor. A recovery counts this pledge only beside that sponsor, and only if nobody has been in a later term (R11).
+**Decision.** A member that ends its identity also writes that on its own disk, with the identity of its one sponsor. A recovery counts this pledge only beside that sponsor, and only if nobody has been in a later term (R11).
 
 ## The problem
 
@@ -31,8 +31,11 @@ A recovery that does without some nodes needs a majority of proven ones: stayed,
 
 1. If it did so under the identity that the configuration names, the entry comes before that identity's farewell or pledge, with which its log was compared. So the entry follows an earlier recovery R of which the best log knows nothing, and whose term is later than that log's.
 2. If no pledge counts in our recovery, the argument for farewells applies. Otherwise nobody has reported a term later than the best log's. A vote is on the disk before it is sent, so every node that voted in both is on an old disk. It is enough to find two such nodes, or one that has kept running.
-3. If R had every member, any two of ours will do. Otherwise some node is proven in both. Follow its sponsors. Each identity names one, so the path is the same for both recoveries, and a sponsor's part is handed on along it. Both need the end of that path.
-4. The path ends at a member that has kept running, or in a ring of pledges, which has at least two nodes.
+3. If R had every member, any two of ours will do. Otherwise some node N is proven in both. Let N0 be the identity that is named on it where the two best logs part. That place lies between the committed and the latest configuration of each recovery, so each proved N by N0.
+4. If N0's process is still running, its disk shows its vote in R. If that process was running in R, then N0's farewell or pledge came after the vote, and its term was compared with the report's. Either contradicts step 2.
+5. So both recoveries rest on the end of N0. An identity names one sponsor S0, in its farewell and in its pledge alike, and nobody else ever takes that part. A voucher needs S0's own process. A pledge needs that, or S0 to be still named and itself vouched for or pledged. So S0's node is proven in both recoveries too, and it is the second node of step 2.
+
+A member has *stayed* if the committed configuration names an identity of its process, and the latest names no other on its node. One that is being dropped therefore counts. The steps need only that it has run since before R, and that our recovery needs its vote, as it needs that of every possible member that reports.
 
 A report may be stale. But a recovery by pledges asks for the very next term after the best log's, and a member that has voted in R refuses that.
 
@@ -41,6 +44,7 @@ The case of a sponsor that an operator has wrongly declared gone stays outside t
 
 ## What failed on the way
 
+- The first rule lost a confirmed write: [two-sponsors](bugs/two-sponsors.md). Its argument followed a path of sponsors, and took nodes for identities.
 - The first idea was one seal, on the last member's disk, for all whose parts it held. In a directory of five, two members that stop at once don't answer each other, so nobody would hold a majority.
 - The stop can take the directory's majority too. Then nobody suspended the dead zone's members in the shards that B is not in, and a crash at 40 s stopped those. Each node now times its partners' silence by its own probes. With no coordinator for 2 s, the leader of three voters drops one that has been silent for the grace period. That is an ordinary change of configuration.
 - In 4 of 300 seeds of the new scene, the grace period ended just after B's farewell. A logged C's removal, could not commit it, and took B for its only partner, so it made no pledge. A removal that is not committed now counts as a silent voter.

@@ -8,8 +8,8 @@
 
 **Cause.** The second node was the first one's sponsor, and that was kept only in its memory.
 
-**Fix.** A member's farewell to its sponsor names those that it sponsors itself, unless it has voted in a recovery since their farewells. [farewells.md](../farewells.md) has the argument. Naming several sponsors was not tried, since the planted bug `every-voter-sponsors` shows what that loses. A sponsor that crashes hands nothing on, which is part of [crash-beside-stopped-node](crash-beside-stopped-node.md).
+**Fix.** The first node's [pledge](../pledges.md) counts beside its sponsor's successor, for which the third member vouches. The first fix had a sponsor that stopped hand its part on to its own sponsor. That was taken out again: see [two-sponsors](two-sponsors.md). Naming several sponsors was not tried, since the planted bug `every-voter-sponsors` shows what that loses. A sponsor that crashes is part of [crash-beside-stopped-node](crash-beside-stopped-node.md).
 
-**Tests.** `FarewellTest.aSponsorThatStopsHandsItsPartOn` and `ZoneOutageTest.whileAZoneIsDownTheStopsOfAnotherZonesNodesCanOverlap` fail without the fix. `FarewellTest.aSponsorThatHasVotedInARecoveryHandsNothingOn` and `overlappingStopsAndASnapshotLoseNothing` guard its safety.
+**Tests.** `FarewellTest.aSponsorCanRestartBeforeItsMemberIsBack` and `ZoneOutageTest.whileAZoneIsDownTheStopsOfAnotherZonesNodesCanOverlap` fail without the fix. `FarewellTest.overlappingStopsAndASnapshotLoseNothing` guards its safety.
 
-**Cost.** A farewell has one more field. No release has sent that message.
+**Cost.** That of pledges.

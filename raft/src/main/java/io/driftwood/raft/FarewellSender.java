@@ -28,7 +28,6 @@ final class FarewellSender {
     private final long term;
     private final LogPosition end;
     private final List<Identity> unanswered;
-    private final List<Identity> sponsored;
 
     /** Those that have said farewell themselves, and so will never answer. */
     private final Set<Identity> stopped;
@@ -45,7 +44,6 @@ final class FarewellSender {
         log = member.log();
         ended = member.identity();
         member.newIncarnation("its node is stopping");
-        sponsored = vouching.sponsored();
         stopped = new HashSet<>(vouching.ended());
         term = log.term();
         end = log.positionAt(log.lastIndex());
@@ -64,8 +62,7 @@ final class FarewellSender {
     }
 
     private FarewellMessage messageTo(Identity member) {
-        boolean isToSponsor = member.equals(sponsor);
-        return new FarewellMessage(end, isToSponsor, isToSponsor ? sponsored : List.of());
+        return new FarewellMessage(end, member.equals(sponsor));
     }
 
     void receive(RaftHeader header, Reader body) {
@@ -85,7 +82,7 @@ final class FarewellSender {
 
     private void name(Identity voter) {
         sponsor = voter;
-        pledges.make(group, new Pledge(ended, term, end, voter.node(), hasGivenUp));
+        pledges.make(group, new Pledge(ended, term, end, voter, hasGivenUp));
         send();
     }
 

@@ -98,8 +98,7 @@ final class MemberContext {
                 && partners.size() + 1 >= majority
                 && log.term() == Terms.of(end.epoch(), end.term());
         if (!isStranded || !wouldCount) return;
-        var pledge = new Pledge(
-                identity(), log.term(), end, vouching.lastHeardOf(partners).node(), true);
+        var pledge = new Pledge(identity(), log.term(), end, vouching.lastHeardOf(partners), true);
         member.newIncarnation("it waits for the members that have stopped, and no longer for those that are silent");
         vouching.forgetEarlierSelves();
         context.pledges().make(group, pledge);

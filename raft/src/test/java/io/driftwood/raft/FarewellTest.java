@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.raft.config.Identity;
-import io.driftwood.raft.recovery.Vouching;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
@@ -71,7 +69,7 @@ class FarewellTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
-    void aSponsorThatStopsHandsItsPartOn(int second) {
+    void aSponsorCanRestartBeforeItsMemberIsBack(int second) {
         Cluster cluster = group(1, 5);
         leaveOut(cluster, 4, 5);
         cluster.run(1500);
@@ -119,20 +117,6 @@ class FarewellTest {
             cluster.node(4).start();
             cluster.awaitWrite();
         }
-    }
-
-    @Test
-    void aSponsorThatHasVotedInARecoveryHandsNothingOn() {
-        Cluster cluster = group(1, 3);
-        leaveOut(cluster, 3);
-        cluster.run(1500);
-        Identity stopped = cluster.node(1).member().identity();
-        stop(cluster, 1);
-        Vouching sponsor = cluster.node(2).member().vouching();
-        assertEquals(List.of(stopped), sponsor.sponsored());
-        cluster.node(1).start();
-        cluster.awaitWrite();
-        assertEquals(List.of(), sponsor.sponsored());
     }
 
     @Test

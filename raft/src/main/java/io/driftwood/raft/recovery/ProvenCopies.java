@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  *   <li>One that has restarted is proved if the named identity said farewell, and every node that has stayed vouches for
  *       its successor. The sponsor must be among those. Otherwise two members that are cut off from each other could
  *       each go on with a successor, of which the second is on a snapshot.
- *   <li>R11. It is also proved if the named identity left a pledge, its sponsor is proved too, and nobody is in a later term
+ *   <li>R11. It is also proved if the named identity left a pledge, its sponsor is still named and is proved too, and nobody is in a later term
  *       than the best log's. A recovery since then would have raised the terms of both, and only one disk may be old.
  * </ol>
  *
@@ -66,11 +66,15 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
     }
 
     /** A sponsor that answered, has stayed and does not vouch has let the farewell lapse. */
-    private static List<Pledge> sponsored(List<Pledge> pledges, List<Integer> stayed, List<Integer> vouched) {
+    private List<Pledge> sponsored(List<Pledge> pledges, List<Integer> stayed, List<Integer> vouched) {
         return pledges.stream()
-                .filter(pledge -> nodes(pledges).contains(pledge.sponsor())
-                        || vouched.contains(pledge.sponsor())
-                        || (pledge.isUnanswered() && stayed.contains(pledge.sponsor())))
+                .filter(pledge -> {
+                    int node = pledge.sponsor().node();
+                    if (stayed.contains(node))
+                        return pledge.isUnanswered() && of(node).selves().contains(pledge.sponsor());
+                    return (vouched.contains(node) || nodes(pledges).contains(node))
+                            && namesOnly(node, pledge.sponsor()::equals);
+                })
                 .toList();
     }
 

@@ -59,19 +59,12 @@ public final class Vouching {
 
     public void heard(RaftHeader header, FarewellMessage message) {
         ended.put(header.from().node(), header.from());
-        message.handedOn().forEach(this::sponsor);
         Farewell known = farewells.get(header.from().node());
         if (known != null && known.from.equals(header.from()) && known.isToSponsor) return;
         if (known != null && known.end.isAfter(message.end())) return;
         farewells.put(
                 header.from().node(),
                 new Farewell(header.from(), header.term(), message.end(), message.isToSponsor(), ledNs));
-    }
-
-    private void sponsor(Identity former) {
-        Farewell known = farewells.get(former.node());
-        if (known != null && known.from.equals(former))
-            farewells.put(former.node(), new Farewell(former, known.term, known.end, true, known.ledAtNs));
     }
 
     public void heardFrom(int node) {
@@ -117,14 +110,6 @@ public final class Vouching {
         if (hasVotedSince(farewell)) return;
         if (!report.isWhole() || farewell.end.isAfter(report.end()) || farewell.term > report.term()) return;
         vouchers.put(report.node(), new Voucher(farewell.from, report.from(), farewell.isToSponsor));
-    }
-
-    /** Those whose sponsor this member is, and whose successors it has helped to no recovery. */
-    public List<Identity> sponsored() {
-        return farewells.values().stream()
-                .filter(farewell -> farewell.isToSponsor && !hasVotedSince(farewell))
-                .map(Farewell::from)
-                .toList();
     }
 
     private boolean hasVotedSince(Farewell farewell) {
