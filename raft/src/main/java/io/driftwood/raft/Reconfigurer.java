@@ -122,10 +122,23 @@ final class Reconfigurer {
         Progress transferee = transferee(leader, placed);
         // Writes wait during a transfer, so one that fails is not tried again at once.
         if (transferee == null
+                || hasLostMajorityToFarewells(leader)
                 || context.nowNs() - transferredNs < 3 * context.settings().electionNs()) return;
         transferredNs = context.nowNs();
         unsteadyNs = transferredNs;
         leader.transferLeadership(transferee);
+    }
+
+    /** R11. Nobody could be elected then, and the term that was raised in vain would void the pledges. */
+    private boolean hasLostMajorityToFarewells(Leader leader) {
+        List<Progress> voters =
+                leader.followers().stream().filter(Progress::isVoter).toList();
+        List<Progress> running = voters.stream()
+                .filter(voter -> !member.vouching().hasEnded(voter.to()))
+                .toList();
+        return running.size() < voters.size()
+                && 1 + running.stream().filter(Progress::isAnswering).count()
+                        < log.configuration().majority();
     }
 
     private @Nullable Configuration nextConfiguration(Leader leader, List<Integer> placed) {
