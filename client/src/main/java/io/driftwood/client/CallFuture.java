@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.Obstacle;
+import io.driftwood.client.internal.routing.Way;
 import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.transport.LoopThread;
 import io.driftwood.wire.MalformedException;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * must post to the {@link Engine} like any caller.
  */
 class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T>, Runnable {
-    final @Nullable Object blockingCall = BlockingCalls.current();
+    final @Nullable Object blockingCall;
     private CallFuture<T> waiting = this;
 
     /** A caller's thread settles only a call that the loop never got, or after it has seen that the loop has stopped. */
@@ -32,10 +33,19 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     private @Nullable DriftwoodException failure;
     private OpenCalls.@Nullable Room room;
 
+    CallFuture() {
+        blockingCall = BlockingCalls.current();
+    }
+
+    /** A further step of the same call, for the loop to make. */
+    CallFuture(CallFuture<?> call) {
+        blockingCall = call.blockingCall;
+    }
+
     /** Before the call starts. False if its request does not fit. */
-    final boolean takeRoom(OpenCalls all, long requestBytes, LongSupplier way) {
+    final boolean takeRoom(OpenCalls all, long requestBytes, Supplier<Way> way) {
         if (!OpenCalls.counts(requestBytes)) return true;
-        room = all.makeRoom(requestBytes, way.getAsLong());
+        room = all.makeRoom(requestBytes, way.get());
         return room != null;
     }
 

@@ -1,7 +1,9 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.routing.Way;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +18,7 @@ final class OpenCalls {
 
     private final Set<CallFuture<?>> open = ConcurrentHashMap.newKeySet();
 
-    private final Map<Long, Long> bytesByWay = new HashMap<>();
+    private final Map<Record, Long> bytesByGroup = new HashMap<>();
     private long bytes;
 
     /** It is set before any caller has the loop. */
@@ -24,17 +26,17 @@ final class OpenCalls {
 
     /** What one request takes, until it has ended. Its caller may give up long before that. */
     final class Room {
-        private final long way;
+        private final List<Record> groups;
         private long size;
 
-        private Room(long way, long size) {
-            this.way = way;
+        private Room(List<Record> groups, long size) {
+            this.groups = groups;
             this.size = size;
         }
 
         void giveBack() {
             synchronized (OpenCalls.this) {
-                count(way, -size);
+                count(groups, -size);
                 size = 0;
             }
         }
@@ -46,19 +48,27 @@ final class OpenCalls {
 
     /**
      * Counts a request, wherever it waits: for the loop, a channel or a shard. Null if it does not fit. Past the limit there is an eighth more, for the
-     * ways that hold less than is left of that. So a shard that is away, or a full channel, leaves room for the others.
-     *
-     * @param way is equal for requests that would wait for the same shards and channels
+     * groups that hold less than is left of that. So a shard that is away, or a full channel, leaves room for the others. The narrower groups can be
+     * so many that each holds little, so they reach only part of it.
      */
-    synchronized @Nullable Room makeRoom(long requestBytes, long way) {
-        if (bytes > maxBytes && bytesByWay.getOrDefault(way, 0L) > maxBytes + maxBytes / 8 - bytes) return null;
-        count(way, requestBytes);
-        return new Room(way, requestBytes);
+    synchronized @Nullable Room makeRoom(long requestBytes, Way way) {
+        List<Record> groups = way.groups();
+        if (bytes > maxBytes && !fitsInReserve(groups)) return null;
+        count(groups, requestBytes);
+        return new Room(groups, requestBytes);
     }
 
-    private void count(long way, long change) {
+    private boolean fitsInReserve(List<Record> groups) {
+        for (int i = 0; i < groups.size(); i++) {
+            long reach = maxBytes / 8 * (i + 1) / groups.size();
+            if (bytesByGroup.getOrDefault(groups.get(i), 0L) <= maxBytes + reach - bytes) return true;
+        }
+        return false;
+    }
+
+    private void count(List<Record> groups, long change) {
         bytes += change;
-        if (bytesByWay.merge(way, change, Long::sum) == 0) bytesByWay.remove(way);
+        for (Record group : groups) if (bytesByGroup.merge(group, change, Long::sum) == 0) bytesByGroup.remove(group);
     }
 
     void add(CallFuture<?> call) {

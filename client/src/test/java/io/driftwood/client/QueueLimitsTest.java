@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each of the client's queues takes as much as docs/reference/limits.md says, and then refuses with the limit's name. */
@@ -88,6 +89,34 @@ class QueueLimitsTest {
         assertTrue(createOn.apply(2).isCompletedExceptionally());
         assertFalse(createOn.apply(3).isDone());
         assertFalse(async.setBytes(object, 0, new byte[2000]).isDone());
+    }
+
+    @Test
+    void soDoesWhatWaitsForManyChannelsOfOneShard() {
+        stage.heap.engine().openCalls.maxBytes = 400_000;
+        List<Ref> away = channelsOf(2);
+        List<Ref> healthy = channelsOf(3);
+        for (int i = 1; i < away.size(); i++) {
+            var unused = commitSendsTo(away.get(i));
+            unused = commitSendsTo(away.get(i), healthy.get(i));
+        }
+        assertTrue(commitSendsTo(away.get(0)).isCompletedExceptionally());
+        assertFalse(commitSendsTo(object, healthy.get(0)).isDone());
+        assertFalse(commitSendsTo(healthy.get(0)).isDone());
+        assertFalse(async.setBytes(object, 0, new byte[2000]).isDone());
+    }
+
+    private List<Ref> channelsOf(int shard) {
+        return IntStream.rangeClosed(1, 400)
+                .mapToObj(slot -> stage.lend(scope, Stage.id(shard, slot)))
+                .toList();
+    }
+
+    private CompletableFuture<?> commitSendsTo(Ref... channels) {
+        return async.transactOnce(tx -> {
+            for (Ref channel : channels) tx.send(channel, Draft.of().bytes(new byte[1100]));
+            return CompletableFuture.completedFuture(true);
+        });
     }
 
     @Test

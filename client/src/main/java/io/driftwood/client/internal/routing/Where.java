@@ -1,6 +1,5 @@
 package io.driftwood.client.internal.routing;
 
-import io.driftwood.client.internal.common.RefFilter;
 import io.driftwood.wire.Refs;
 import java.util.stream.IntStream;
 
@@ -38,10 +37,5 @@ public record Where(Kind kind, long value) {
     /** A neighbour's home shard stands for the neighbour. */
     public Where roughly() {
         return kind == Kind.NEAR || kind == Kind.HOME ? shard(Refs.shard(value)) : this;
-    }
-
-    /** A hash that is the same in every run, and whose sums seldom collide. */
-    public long way() {
-        return RefFilter.mix(31 * value + kind.ordinal());
     }
 }

@@ -1,6 +1,7 @@
 package io.driftwood.client.internal.rpc;
 
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.routing.Way;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClaimedUse;
@@ -15,6 +16,7 @@ import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -445,11 +447,13 @@ public abstract class Request {
         located = false;
     }
 
-    /** A hash of the channel, the shard or the place that it may wait for. */
-    protected final long way() {
-        for (int i = 0; i < count; i++)
-            if (use(i) == Use.TARGET) return sequencer != null ? heldRef(i) : Refs.shard(heldRef(i));
-        return where.roughly().way();
+    protected final Way way() {
+        for (int i = 0; i < count; i++) {
+            if (use(i) != Use.TARGET) continue;
+            return new Way(
+                    Set.of(Where.shard(Refs.shard(heldRef(i)))), sequencer != null ? Set.of(heldRef(i)) : Set.of());
+        }
+        return new Way(Set.of(where.roughly()), Set.of());
     }
 
     final boolean canGoAnywhere() {

@@ -1,5 +1,6 @@
 package io.driftwood.client.internal.transactions;
 
+import io.driftwood.client.internal.routing.Way;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Refs;
@@ -8,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -31,16 +33,14 @@ public record ChangeSet(List<Access> reads, List<Access> writes, NewObjects crea
         return bytes;
     }
 
-    /** A hash of the shards, channels and places that its commit may wait for. */
-    public long way() {
+    public Way way() {
         Set<Where> all = new HashSet<>();
         for (long object : objects()) all.add(Where.shard(Refs.shard(object)));
         for (int name = 0; name < created.count(); name++) {
             Where place = created.place(name);
             if (place != null) all.add(place.roughly());
         }
-        return all.stream().mapToLong(Where::way).sum()
-                + LongStream.of(channels()).sum();
+        return new Way(all, LongStream.of(channels()).boxed().collect(Collectors.toSet()));
     }
 
     /** The objects that it checks or changes. */
