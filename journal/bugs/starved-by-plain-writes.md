@@ -12,4 +12,4 @@
 
 **Test.** `TakingTurnsTest.andBesideAddsToItsOwn` and `aStandingQueueAndAStreamOfPlainAddsBothGetThrough`.
 
-**Cost.** A plain write can wait 750 ms for transactions, and not 250. In protocol 10, `CLAIM` and `IGNORE_CLAIMS` do more. Calls of the last release's clients, and calls that have used half of their deadline, still pass a firm claim.
+**Cost.** A plain write can wait 750 ms for transactions, and not 250. In protocol 10, `CLAIM` and `IGNORE_CLAIMS` do more. Calls of the last release's clients, and [calls that are short of time](starved-by-hasty-writes.md), still pass a firm claim.

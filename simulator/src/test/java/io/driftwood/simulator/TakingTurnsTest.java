@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Scope;
 import io.driftwood.simulator.ContentionScene.Calls;
 import io.driftwood.simulator.ContentionScene.Program;
+import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +36,30 @@ class TakingTurnsTest {
         assertCommitsBesideAddsTo(0);
     }
 
+    @Test
+    void evenIfTheirDeadlineIsOnlyASecond() {
+        Calls adds = hastyAdds(1000);
+        assertCommitsBeside(adds);
+        assertEquals(0, adds.refused + adds.unknown, adds::toString);
+    }
+
+    @Test
+    @KnownBug("starved-by-hasty-writes")
+    void orShorterThanItsBody() {
+        assertCommitsBeside(hastyAdds(200));
+    }
+
+    private Calls hastyAdds(long deadlineMs) {
+        var hasty = scene.program.client.scope(Duration.ofMillis(deadlineMs)).async();
+        return scene.new Calls(_ -> hasty.getAndAdd(scene.program.cells.getFirst(), 0, 1));
+    }
+
     private void assertCommitsBesideAddsTo(int cell) {
-        adds(cell).atRate(100);
+        assertCommitsBeside(adds(cell));
+    }
+
+    private void assertCommitsBeside(Calls adds) {
+        adds.atRate(100);
         Program program = scene.new Program("slow", 1);
         Calls slow = scene.new Calls(program, _ -> increment(program, 300 * MS, new AtomicInteger()));
         slow.once();

@@ -42,6 +42,8 @@ public final class Dispatcher implements OutcomeHandler {
     private static final long MAX_GIVING_WAY_NS = 250 * MS;
     /** Enough for a firm turn that begins just as a call has given way for that long. */
     private static final long MAX_GIVING_WAY_TO_FIRM_NS = MAX_GIVING_WAY_NS + Limit.CLAIM_MS.max() * MS;
+    /** What a call keeps of its deadline for passing a firm claim, unless that is over half. */
+    private static final long PASSING_NS = 300 * MS;
     /** X9. Most locks are gone within so many tries, and a claim would only hold others up. */
     private static final int TRIES_BEFORE_CLAIMING = 3;
 
@@ -532,8 +534,9 @@ public final class Dispatcher implements OutcomeHandler {
         }
         long timeoutNs = request.deadlineNs - request.startNs;
         long waitedNs = loop.now() - request.startNs;
-        if (waitedNs > Math.min(MAX_GIVING_WAY_TO_FIRM_NS, timeoutNs / 2)) request.ignoreClaims(2);
-        else if (waitedNs > Math.min(MAX_GIVING_WAY_NS, timeoutNs / 4) || waiting.containsKey(request))
+        long spareNs = Math.max(timeoutNs / 2, timeoutNs - PASSING_NS);
+        if (waitedNs > Math.min(MAX_GIVING_WAY_TO_FIRM_NS, spareNs)) request.ignoreClaims(2);
+        else if (waitedNs > Math.min(MAX_GIVING_WAY_NS, timeoutNs / 5) || waiting.containsKey(request))
             request.ignoreClaims(1);
         retryAfterMove(request, shard, "transactions are queueing for the object");
     }
