@@ -8,8 +8,8 @@
 
 **Cause.** A message was set aside only by staying leased, and went back to the front when that ended. The last release dropped it instead.
 
-**Fix.** It now goes to the back, by the new request `REQUEUE`. It had lost its place in the order already, since later messages pass it while it is set aside. To have the client remember such messages and lease past them was rejected: that costs a round trip for each in every receive, and does nothing for a worker that is a new process each time.
+**Fix.** It now goes to the back, by the new request `REQUEUE`. That happens [when the same program reaches it again](requeue-reorders-only-consumer.md). To lease past such messages every time was rejected: that costs a round trip for each in every receive.
 
 **Test.** `JobsTest.aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo`, and `LeasesTest.aRequeuedMessageGoesToTheBackFromWhereverItWas`.
 
-**Cost.** A new kind of request in protocol 10. Until an upgrade is finished, or if the program is killed, the message still goes to the front. A newer program may get such messages after ones that were sent later. They take up the channel's capacity while they wait.
+**Cost.** A new kind of request in protocol 10. Until an upgrade is finished, or if the program ends, the message still goes to the front. A newer program may get such messages after ones that were sent later. They take up the channel's capacity while they wait.

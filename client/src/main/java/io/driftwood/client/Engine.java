@@ -340,11 +340,13 @@ final class Engine implements Actor {
 
     /** Now and then, on a thread that waits for the call. Its end may be behind blocked callbacks, or have been lost to a full heap. */
     void lookAfter(CompletableFuture<?> call, @Nullable Object blockingCall) {
-        if (ownLoop != null)
-            ownLoop.runThoseThatLackAThread(callback -> callback == call
-                    || (blockingCall != null
-                            && callback instanceof CallFuture<?> step
-                            && step.blockingCall == blockingCall));
+        // A step that uses a channel is on the first loop, whichever the caller's is.
+        for (Engine each : all.members())
+            if (each.ownLoop != null)
+                each.ownLoop.runThoseThatLackAThread(callback -> callback == call
+                        || (blockingCall != null
+                                && callback instanceof CallFuture<?> step
+                                && step.blockingCall == blockingCall));
         if (isPastItsLastOutcomes())
             call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
     }

@@ -83,7 +83,7 @@ final class PlainReceive<T> extends ReceiveCall<Optional<T>> implements HeldMess
             if (!isLeftToCaller) mine.endLease();
         });
         // The function is the application's, so it runs as any other callback does.
-        CallFuture<Message> arrived = new CallFuture<>();
+        CallFuture<Message> arrived = new CallFuture<>(promise);
         arrived.whenDone((message, never) -> {
             var unused = read(message)
                     .handle((value, failure) -> offer(mine, value, failure))

@@ -319,13 +319,7 @@ final class TransactionLeases {
             boolean wasSeen(@Nullable Object bodysResult) {
                 return offer.orElseThrow().isRead
                         || result.hasArrived(bodysResult)
-                        || is(bodysResult)
-                        || (bodysResult instanceof List<?> several
-                                && several.stream().anyMatch(this::is));
-            }
-
-            private boolean is(@Nullable Object value) {
-                return offer.equals(value) || offer.orElseThrow() == value;
+                        || ResultSearch.finds(offer.orElseThrow(), bodysResult);
             }
 
             private void ended() {

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ abstract class UnracedFuture<T> extends CompletableFuture<T> {
 
     /** Whether another future's stage waits for it. Nothing tells whether that one's function runs. */
     volatile boolean isUntraceable;
+
+    /** Whether it only passes its source's value on, as does the stage that a timeout chains to a future. */
+    private volatile boolean onlyWatches;
 
     /** This, or a stage that follows from it, is about to be ended from outside, as by a cancel or a timeout. */
     abstract void onStageGivenUp();
@@ -50,7 +54,54 @@ abstract class UnracedFuture<T> extends CompletableFuture<T> {
         if (!isDone() || isCompletedExceptionally()) return false;
         T value = peek();
         if (isTaken || value == bodysResult || !mayHoldMessage(value)) return true;
-        return !isUntraceable && !stages.isEmpty() && stages.stream().allMatch(stage -> stage.hasArrived(bodysResult));
+        return !isUntraceable
+                && !leadsNowhere()
+                && stages.stream().allMatch(stage -> stage.isBystander() || stage.hasArrived(bodysResult));
+    }
+
+    private boolean leadsNowhere() {
+        return stages.stream().allMatch(UnracedFuture::isBystander);
+    }
+
+    /** Such a stage shows neither that the body has had the value, nor that it has missed it. */
+    private boolean isBystander() {
+        return onlyWatches && !isTaken && !isUntraceable && leadsNowhere();
+    }
+
+    private CompletableFuture<T> watching(CompletableFuture<T> stage) {
+        ((UnracedFuture<T>) stage).onlyWatches = true;
+        return stage;
+    }
+
+    @Override
+    public final CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
+        return watching(super.whenComplete(action));
+    }
+
+    @Override
+    public final CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return watching(super.whenCompleteAsync(action));
+    }
+
+    @Override
+    public final CompletableFuture<T> whenCompleteAsync(
+            BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return watching(super.whenCompleteAsync(action, executor));
+    }
+
+    @Override
+    public final CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> action) {
+        return watching(super.exceptionally(action));
+    }
+
+    @Override
+    public final CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
+        return watching(super.exceptionallyAsync(action));
+    }
+
+    @Override
+    public final CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
+        return watching(super.exceptionallyAsync(action, executor));
     }
 
     private static boolean mayHoldMessage(@Nullable Object value) {

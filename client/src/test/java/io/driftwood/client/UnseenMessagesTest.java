@@ -11,13 +11,16 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,13 +230,97 @@ class UnseenMessagesTest extends ChannelCase {
     }
 
     @Test
-    void anUnreadableOneIsReleasedIfItsShardCannotRequeueItYet() {
+    void andOneThatIsOnlyCountedBehindATimeoutOnTheReceive() {
+        var unused = returning(receive -> receive.orTimeout(1, TimeUnit.HOURS).thenApply(Optional::isPresent));
+        expect("ACKNOWLEDGE 2");
+    }
+
+    @Test
+    void andOneWhoseReceiveIsAlsoWatchedForFailures() {
+        var unused = returning(receive -> {
+            var unusedToo = receive.exceptionally(failure -> Optional.empty());
+            unusedToo = receive.whenCompleteAsync((message, failure) -> {}, queued -> {});
+            return receive.thenApply(Optional::isPresent);
+        });
+        expect("ACKNOWLEDGE 2");
+    }
+
+    private record Pair(int read, Object message) {}
+
+    @Test
+    void andOneThatIsReturnedInsideARecord() {
+        var unused = returning(receive -> composed(receive).thenApply(got -> new Pair(0, Map.of("job", got))));
+        expect("ACKNOWLEDGE 2");
+    }
+
+    @Test
+    void aTimeoutOnTheReceiveDoesNotShowThatTheBodyHadItsMessage() {
+        assertGivesBack(timedOutAt(receive ->
+                CompletableFuture.allOf(receive.orTimeout(1, TimeUnit.HOURS), new CompletableFuture<Void>())));
+    }
+
+    @Test
+    void aBodyThatHasReadItsMessageMayRecoverFromALaterFailure() {
+        var lookup = CompletableFuture.failedFuture(new IllegalStateException());
+        var unused =
+                returning(receive -> receive.thenApply(got -> got.orElseThrow().refCount())
+                        .thenCombine(lookup, (count, extra) -> extra)
+                        .exceptionally(failure -> false));
+        expect("ACKNOWLEDGE 2");
+    }
+
+    private void leaveUnread() {
         stage.protocol = 10;
         stage.openShards(4);
         assertFalse(rejectIn(scope).mayHaveTakenEffect());
         stage.pass(5000);
+        stage.reply(expect("RELEASE 2"), ok());
+    }
+
+    @Test
+    void anUnreadableOneKeepsItsPlaceUntilItsProgramAsksForAnother() {
+        leaveUnread();
+        var next = receive();
+        stage.reply(expect("LEASE"), leased(2));
+        stage.reply(expect("REQUEUE", "LEASE"), ok(), leased(3));
+        assertEquals(3, numberOf(next));
+    }
+
+    @Test
+    void itIsPassedOverOnlyOnce() {
+        leaveUnread();
+        var several = scope.async().lease(channel, 2, MINUTE, MINUTE);
+        stage.reply(expect("LEASE"), leased(2, 3));
+        stage.reply(expect("REQUEUE"), ok());
+        assertEquals(1, result(several).size());
+        var next = receive();
+        stage.reply(expect("LEASE"), leased(2));
+        assertEquals(2, numberOf(next));
+    }
+
+    @Test
+    void anUnreadableOneIsReleasedIfItsShardCannotRequeueItYet() {
+        leaveUnread();
+        var unused = receive();
+        stage.reply(expect("LEASE"), leased(2));
         byte[] why = new Writer().string("unknown code").toArray();
-        stage.reply(expect("REQUEUE"), new Writer().code(Outcome.BAD_ARGUMENT).bytes(why));
-        expect("RELEASE 2");
+        stage.reply(
+                expect("REQUEUE", "LEASE"),
+                new Writer().code(Outcome.BAD_ARGUMENT).bytes(why),
+                EMPTY);
+        expect("RELEASE 2", "LEASE");
+    }
+
+    @Test
+    void theReadingOfAMessageIsAStepThatItsBlockedCallerCanFind() {
+        BlockingCalls.begin();
+        var receive = scope.async()
+                .receive(
+                        channel,
+                        MINUTE,
+                        message -> CompletableFuture.completedFuture(Optional.ofNullable(BlockingCalls.current())));
+        Object call = BlockingCalls.started();
+        stage.reply(expect("LEASE"), leased(2));
+        assertEquals(call, result(receive).orElseThrow().orElseThrow());
     }
 }

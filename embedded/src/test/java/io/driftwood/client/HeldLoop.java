@@ -55,6 +55,12 @@ public final class HeldLoop {
         heap.engine().await(hasASecondStep ? own.thenQuietly(same -> same) : own);
     }
 
+    /** The same for a caller of another loop than the first, which has the channels. */
+    public static void callBehindOnFirstLoop(Driftwood heap, int others, Runnable callback) {
+        Engine other = heap.engine().all.members().get(1);
+        other.await(startBehind(heap, others, callback, other::checkMayBlock));
+    }
+
     public static CompletableFuture<Boolean> futureBehind(Driftwood heap, int others, Runnable callback) {
         return startBehind(heap, others, callback, () -> {});
     }

@@ -182,6 +182,16 @@ class BlockedLoopTest {
     }
 
     @Test
+    void norOneWhoseStepIsOnAnotherLoop(EmbeddedCluster cluster) {
+        try (Driftwood heap = Driftwood.connect(cluster.options().loops(2, 2))) {
+            assertNull(heap.scope().getRoot("none"));
+            assertTimeoutPreemptively(
+                    Duration.ofSeconds(6), () -> HeldLoop.callBehindOnFirstLoop(heap, 4000, this::block));
+            release();
+        }
+    }
+
+    @Test
     @KnownBug("many-blocked-callbacks")
     void norAFutureThatIsAnsweredAmongThem(Driftwood heap) {
         assertDoesNotThrow(() -> HeldLoop.futureBehind(heap, 4000, this::block).get(6, TimeUnit.SECONDS));

@@ -37,6 +37,9 @@ public final class HeldMessages {
 
     private static final long RETRY_NS = 50 * MS;
 
+    /** Nothing tells the program when another has taken one. One that it has forgotten is only shown to a caller again. */
+    private static final int MAX_LEFT_UNREAD = 65_536;
+
     private static final CallFailure LET_GO =
             new CallFailure(CallFailure.Kind.CLOSED, "the scope or the client closed while a message was being read");
 
@@ -51,6 +54,9 @@ public final class HeldMessages {
     private final Map<RootSet, Set<Kept>> byOwner = new HashMap<>();
     /** By channel: the messages that are going back unseen, until the shard has said that they have. */
     private final Map<Long, Set<Access.Acknowledge>> returning = new HashMap<>();
+
+    /** The cells of the messages that have gone back after being set aside, oldest first. */
+    private final Set<Long> leftUnread = new LinkedHashSet<>();
 
     private int owed;
 
@@ -108,10 +114,7 @@ public final class HeldMessages {
         own(lease);
     }
 
-    /**
-     * The lease of a message that a caller could not read is to last as long as another root set, which holds what it points to. If it
-     * then went to the front, a slow consumer would never get any other.
-     */
+    /** The lease of a message that a caller could not read is to last as long as another root set, which holds what it points to. */
     public void setAside(HeldMessage message, RootSet heir, Recipient recipient) {
         Kept lease = kept.get(message.acknowledgement());
         if (lease == null) return;
@@ -140,10 +143,27 @@ public final class HeldMessages {
         if (lease.commits > 0) return;
         if (lease.recipient.endAndTellIfReceived(LET_GO)) owe(new Acknowledgement(message.acknowledgement()));
         else if (lease.isUnseen) giveBack(message);
-        else if (lease.isSetAside && RequestKind.REQUEUE.isKnownTo(protocol.getAsInt()))
-            owe(new Requeue(message.acknowledgement()));
-        else owe(new Release(message.acknowledgement()));
+        else {
+            if (lease.isSetAside) leftUnread.add(message.acknowledgement().cell());
+            if (leftUnread.size() > MAX_LEFT_UNREAD)
+                leftUnread.remove(leftUnread.iterator().next());
+            owe(new Release(message.acknowledgement()));
+        }
         forget(lease);
+    }
+
+    /**
+     * Returns those that a waiting call is to get. One that the program has left unread goes to the back instead, or a slow consumer would
+     * never get any other. That waits until now, so that a consumer which stops at such a message leaves the queue in order.
+     */
+    List<HeldMessage> passOverUnread(List<HeldMessage> leased) {
+        if (leftUnread.isEmpty() || !RequestKind.REQUEUE.isKnownTo(protocol.getAsInt())) return leased;
+        List<HeldMessage> others = new ArrayList<>();
+        for (HeldMessage message : leased) {
+            if (leftUnread.remove(message.acknowledgement().cell())) owe(new Requeue(message.acknowledgement()));
+            else others.add(message);
+        }
+        return others;
     }
 
     /** The same, if its call was given up before it could return it. */
