@@ -18,6 +18,6 @@ Two cheaper ways were weighed. To refuse every record that may have been forgott
 
 `oneThatOutlivesThoseReadWithItIsRememberedAndAllAreLetGoInTheEnd` is for the bundles.
 
-**Cost.** Each record that a program has read and still holds takes about 36 bytes more, or 7 in a bundle. It takes about 80 once the program has copied a record of that class, as `putAsync` and `load` may.
+**Cost.** These figures are from before [held-records-fill-heap-again](held-records-fill-heap-again.md) and [one-put-async-fills-heap](one-put-async-fills-heap.md). Each record that a program has read and still holds takes about 36 bytes more, or 7 in a bundle. It takes about 80 once the program has copied a record of that class, as `putAsync` and `load` may.
 The JVM's collector again has a weak reference to clear for each record that was read, which lengthens its pauses: see [moved-record-inherits](moved-record-inherits.md). The memory is given back only as more of that class are read.
 To read 16 million nested records in a heap of 256 MB took 17 s, against 9 s with the last release, in one run on a crowded machine.

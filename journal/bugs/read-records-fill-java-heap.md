@@ -14,6 +14,6 @@ Two exact ways were thought through. One reference for a whole list misses an el
 
 **Tests.** `ReadRecordsTest.aProgramWithOneVersionKeepsLittleForTheRecordsThatItHolds` fails without the fix.
 
-The bound and its test have since been replaced by bundles, which are exact, but save memory only for records of numbers.
+The bound and its test have since been replaced by bundles, which are exact, but save memory only for [small records](held-records-fill-heap-again.md).
 
 **Cost.** The bound caused [long-held-record-inherits](long-held-record-inherits.md). And a program that has met a newer version of a record still pays for each instance that it reads.

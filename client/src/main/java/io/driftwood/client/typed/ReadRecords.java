@@ -32,18 +32,10 @@ final class ReadRecords {
     };
 
     /** Several, so that threads seldom share one. Each is guarded by itself. */
-    private final List<WeakRecords> stripes;
+    private final List<WeakRecords> stripes =
+            Stream.generate(WeakRecords::new).limit(8).toList();
 
     private final WeakTable<AddedFields.Known> longerObjects = new WeakTable<>();
-
-    // Most records are never asked about, so they go into a table only when one is. Guarded by this.
-    private final WeakTable<Boolean> table = new WeakTable<>();
-
-    ReadRecords(Class<?> type) {
-        boolean isOfNumbers = Stream.of(type.getRecordComponents())
-                .allMatch(each -> each.getType().isPrimitive());
-        stripes = Stream.generate(() -> new WeakRecords(isOfNumbers)).limit(8).toList();
-    }
 
     /** Its object had more fields than this program gives one. If those were empty, a newer program has left them so. */
     void addLonger(Object record, AddedFields.Known fields) {
@@ -84,14 +76,14 @@ final class ReadRecords {
         else if (has(original)) add(copy);
     }
 
-    synchronized boolean has(Object record) {
+    boolean has(Object record) {
         Ref handle = firstHandleOf(record);
         if ((handle != null && handle.isTiedTo(record)) || fieldsIfLonger(record) != null) return true;
         for (WeakRecords stripe : stripes) {
             synchronized (stripe) {
-                stripe.drain(alive -> table.put(alive, true));
+                if (stripe.has(record)) return true;
             }
         }
-        return table.get(record) != null;
+        return false;
     }
 }

@@ -38,7 +38,7 @@ final class RecordShape {
     final List<Integer> retiredPositions = new ArrayList<>();
     final MethodHandle constructor;
     final Origins origins = new Origins();
-    final ReadRecords read;
+    final ReadRecords read = new ReadRecords();
 
     private final Class<?> type;
     private final boolean mayReadRounded;
@@ -129,7 +129,6 @@ final class RecordShape {
     private RecordShape(Class<?> type) throws ReflectiveOperationException {
         if (!type.isRecord())
             throw new DeclarationException(type.getName() + " is neither a record nor a sealed interface of records");
-        read = new ReadRecords(type);
         List<Retired> retired = new ArrayList<>(List.of(type.getAnnotationsByType(Retired.class)));
         retired.sort(Comparator.comparingInt(Retired::position));
         ValueTypes types = new ValueTypes(type);
