@@ -9,9 +9,11 @@
 **Cause.** The heap can't hold a function, and nothing compared the function with the index's contents.
 
 **Fix.** At first `open` tried the function on a sample of 64 entries, and took an outage for a pass. It now tries every entry of the index and of the map (`IndexCheck`), so it sees other keys, fewer keys and more keys.
-A key that seems to be missing is looked up again in a transaction, so a writer can't cause a false refusal. If the map was empty or out of reach, or the index not built, the first search checks the map, and gives no answer until that is done. Every search also checks that each entry which it gives has the key.
+A key that seems to be missing is looked up again in a transaction, so a writer can't cause a false refusal. If the map was empty or out of reach, or the index not built, searches check the map, a part at a time. Every search also checks that each entry which it gives has the key.
 
-What stays open takes two programs that run at once, with functions that agreed on every entry when the later one opened the map. An entry that one of them then writes can be missed by the other's searches, until that one opens the map again.
+At first no search answered until that was done. That failed programs whose functions had never changed: see [first-search-outlasts-transaction](first-search-outlasts-transaction.md) and [searches-refused-beside-dead-shard](searches-refused-beside-dead-shard.md). So where `open` could not check, a changed function's searches can again miss entries, until the check reaches one that shows the change. `IndexCheckTest.aChangeThatOnlyAnUncheckedEntryShowsHidesNoEntry` is expected to fail.
+
+The rest of what stays open takes two programs that run at once, with functions that agreed on every entry when the later one opened the map. An entry that one of them then writes can be missed by the other's searches, until that one opens the map again.
 
 No search that leaves an entry unread can close this. A function is known only by calling it, and the writer has never called the searcher's, so any entry that the searcher has not tried may have the key. Writers keep no list of their changes, so to find those entries is to read the whole map.
 For 300,000 entries that took 3.8 to 10 s on a crowded machine. At each search, no transaction on such a map would end by its deadline.
@@ -20,5 +22,5 @@ A fingerprint of the bytecode changes with the compiler, misses a change in a me
 **Tests.** `ChangedIndexTest.aLambdaThatGivesOtherOrFewerOrMoreKeysIsRefused`, `oneThatOpenedAnEmptyMapIsRefusedAtItsSearch` and `aSearchGivesNoEntryThatLacksItsKey` fail without any check, and `soIsOneThatDiffersForOneEntryOfMany` with the sample.
 The case that first showed it passes on real processes. `aChangeThatOnlyALaterEntryShowsHidesNoEntry` is expected to fail.
 
-**Cost.** For each index that is not on an accessor, `open` reads the whole index and the whole map, with their values. That is the time above, against 12 s for the build. If a shard is away, it waits for one deadline, and then opens, but that index's searches are refused until the shard is back.
+**Cost.** For each index that is not on an accessor, `open` reads the index's keys and the whole map. That is the time above, against 12 s for the build. If a shard is away, it waits for one deadline, and then opens.
 An index that the last release left with one wrong key is now always refused, and must be dropped.

@@ -13,7 +13,7 @@
 That left the case in which the header lists no such float: the program with the `double` added the index, or an earlier release did. Two more ways were weighed. To go by the registry's first declaration would forbid such a lambda for good, long after the last older program. To have the older program add its floats to the header makes `open` a write, and does not reach writers that are running.
 
 So the newer program goes on writing. The registry tells it which of its doubles were floats. The first value whose keys depend on the rounding of those marks the header, in the same transaction (`RoundingMarks`). A program with such a float reads the mark at each search, and throws `WrongTypeException`.
-Entries that were there before it opened the map are [all checked then](changed-index-misses-entries.md). A writer that still has the last release's client leaves no mark.
+Entries that were there before it opened the map are [all checked then](changed-index-misses-entries.md). A build [marks too](two-widened-floats-hide-entry.md). A writer or builder that still has the last release's client leaves no mark.
 
 **Tests.** `WidenedIndexTest.aLambdaThatWasBuiltOnFloatsTakesNoValueThatTheyWouldGiveOtherKeys`, `aLambdaIsNotBuiltFromRoundedValues` and `aFloatDeepInsideAValueCountsToo` fail without the fix. The case that first showed it passes on real processes. `aLambdaThatRemembersNoFloatsHidesNothingFromAProgramThatHasThem` and `aWriteThatWasNeverCommittedMarksNothingAndTheNextStillDoes` fail without the marks.
 

@@ -22,7 +22,9 @@ import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The widest objects and the longest keys that any release has allowed. */
@@ -96,6 +98,26 @@ class LargestValuesTest {
             assertEquals(
                     keys.reversed(),
                     map.find(scope, byText, backwards).map(HeapEntry::key).toList());
+        }
+    }
+
+    @Test
+    void aLargeMutableValueIsUpdated(Driftwood heap) {
+        replaceLarge(heap, (program, next) -> program.map().update(program.scope(), "a", _ -> next));
+    }
+
+    @Test
+    void aLargeMutableValueIsReplacedByALoad(Driftwood heap) {
+        replaceLarge(heap, (program, next) -> program.map().load(Stream.of(Map.entry("a", next)), _ -> {}));
+    }
+
+    private static void replaceLarge(Driftwood heap, BiConsumer<IndexCase.Program<Picture>, Picture> replace) {
+        Schema schema = Schema.declare(heap, Picture.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var map = HeapMap.create(schema, String.class, Picture.class)) {
+            map.put(scope, "a", new Picture(new Label("quay"), new byte[1_700_000]));
+            replace.accept(new IndexCase.Program<>(scope, map), new Picture(new Label("dock"), new byte[1_700_000]));
+            assertEquals(new Label("dock"), requireNonNull(map.get(scope, "a")).label);
         }
     }
 }

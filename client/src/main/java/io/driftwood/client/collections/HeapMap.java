@@ -78,7 +78,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private final int keyAt;
     /** By the id of each index's root. A rejoin does not undo them. */
-    private final Map<Long, IndexCheck.Progress> checks = new ConcurrentHashMap<>();
+    private final Map<Long, CheckProgress> checks = new ConcurrentHashMap<>();
 
     /** To be closed with it. They are held weakly, since it is not told of those that are closed first. */
     private final Set<Watch<?>> watches = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -172,12 +172,17 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private @Nullable Handle<V> write(
             Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value) {
+        return write(caller, key, condition, value, EntryWrites.Way.USUAL);
+    }
+
+    private @Nullable Handle<V> write(
+            Context caller, K key, EntryWrite.Condition condition, EntryWrite.Value<V> value, EntryWrites.Way way) {
         Context context = Parts.forOneCall(caller);
         OpenedMap<V> parts = opened.get(context);
         EntryWrite<V> write = new EntryWrite<>(parts.tree().keyFor(codec.encode(key)), condition, value, null);
         blocking.checkMayBlock();
         return opened.name.<@Nullable Handle<V>>write(
-                context, under -> blocking.result(parts.writer().write(blocking, under, write)));
+                context, under -> blocking.result(parts.writer().write(blocking, under, write, way)));
     }
 
     private CompletableFuture<@Nullable Handle<V>> writeAsync(
@@ -407,10 +412,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      * go on showing the old: to change a value that others point to, {@link #set} its fields.
      */
     public final @Nullable V update(Context context, K key, UnaryOperator<@Nullable V> change) {
-        return Parts.transact(context, tx -> {
+        return MapWriter.<V>update(blocking.heap(), context, (tx, way) -> {
             V next = change.apply(get(tx, key));
             // Even if it is the record that went in, since the function may have changed an array inside that.
-            if (next != null) put(tx, key, next);
+            if (next != null) write(tx, key, EntryWrite.ALWAYS, EntryWrite.Value.of(next), way);
             else remove(tx, key);
             return next;
         });

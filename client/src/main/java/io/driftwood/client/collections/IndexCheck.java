@@ -1,5 +1,7 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.DamagedException;
+import io.driftwood.client.FreedException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
@@ -7,16 +9,25 @@ import io.driftwood.client.View;
 import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.StoredRecords;
 import io.driftwood.client.typed.TypedScope;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,44 +41,120 @@ record IndexCheck(
         StoredRecords records, BTree map, BTree index, long bit, IndexKeys<?> keys, Supplier<Duration> deadline) {
     private static final int MAX_LOOKED_UP_AT_ONCE = 1024;
 
-    /** The key of the map below which an index is known to lack nothing. So a check that runs out of time is not in vain. */
-    static final class Progress {
-        private volatile byte[] next = Keys.FIRST;
+    /** Each may be as large as any object. */
+    private static final int MAX_VALUES_AT_ONCE = 16;
 
-        boolean isDone() {
-            return !Keys.isBelow(next, Keys.END);
-        }
-
-        synchronized void reach(byte[] key) {
-            if (Keys.isBelow(next, key)) next = key;
-        }
-    }
+    private static final int MAX_REMEMBERED_BYTES = 8 << 20;
+    private static final int BYTES_TO_REMEMBER_AN_ENTRY = 192;
+    private static final int SUMS = 1 << 16;
 
     /** A key in a tree, and the id of its value. */
     private record Link(byte[] key, long value) {}
 
-    private record Tried(Link entry, NavigableSet<byte[]> keys) {}
-
-    /** Throws if the index has a key that the function does not give. */
-    void ruleOutOtherKeys() {
-        if (keys.isProven()) return;
-        try (Scan scan = scan(index, Keys.FIRST)) {
-            for (TreeNode leaf; (leaf = scan.nextNodeOfAnyTag()) != null; )
-                for (Tried each : tryOn(leaf, Index::keyInMap))
-                    if (!each.keys.contains(each.entry.key)) throw keys.mismatch();
+    /** An entry of the map. */
+    private record Entry(ByteBuffer key, long value) {
+        static Entry behind(Link inIndex) {
+            return new Entry(ByteBuffer.wrap(Index.keyInMap(inIndex.key)), inIndex.value);
         }
     }
 
+    /**
+     * Throws if the index has a key that the function does not give, or is ready and lacks one. The map's entries are divided into groups,
+     * and the checksums of each group's keys are added up on both sides. So a value is read again only if its group's sums differ.
+     */
+    void atOpen(CheckProgress progress, boolean isReady) {
+        if (keys.isProven() || !isReady || progress.hasBegun()) {
+            if (!keys.isProven()) ruleOutOtherKeys(key -> true, false);
+            if (isReady) ruleOutMissingKeys(progress, key -> {});
+            return;
+        }
+        long[] sums = new long[SUMS];
+        try {
+            ruleOutMissingKeys(progress, key -> sums[groupOf(key)] += checksum(key) + 1);
+        } catch (FreedException | DamagedException mayBeAnotherFunction) {
+            ruleOutOtherKeys(key -> true, false);
+            throw mayBeAnotherFunction;
+        }
+        try (Scan scan = scan(index, Keys.FIRST)) {
+            for (TreeNode leaf; (leaf = scan.nextNodeOfAnyTag()) != null; )
+                for (int i = 0; i < leaf.size(); i++) sums[groupOf(leaf.key(i))] -= checksum(leaf.key(i)) + 1;
+        }
+        if (Arrays.stream(sums).anyMatch(sum -> sum != 0)) ruleOutOtherKeys(key -> sums[groupOf(key)] != 0, true);
+    }
+
+    /**
+     * Goes on with what could not be checked when the map was opened. After a loss the search must wait for all of that. Otherwise only
+     * a function that was changed against the rules can miss entries, and other programs' searches must not fail for its sake.
+     */
+    void beforeSearch(CheckProgress progress) {
+        if (progress.isDone()) return;
+        if (mayBeDamaged()) ruleOutMissingKeys(progress, key -> {});
+        else if (!keys.isProven())
+            progress.goOn(
+                    map.schema.heap(),
+                    deadline.get(),
+                    time -> new IndexCheck(records, map, index, bit, keys, time)
+                            .ruleOutMissingKeys(progress, key -> {}));
+    }
+
+    private static int groupOf(byte[] inIndex) {
+        return (int) (checksum(Index.keyInMap(inIndex)) % SUMS);
+    }
+
+    private static long checksum(byte[] key) {
+        CRC32C crc = new CRC32C();
+        crc.update(key);
+        return crc.getValue();
+    }
+
+    /**
+     * A value's keys lie all over the index, so it remembers their checksums.
+     *
+     * @param goesToTheEnd whether it goes on when it can remember no more
+     */
+    private void ruleOutOtherKeys(Predicate<byte[]> isSuspect, boolean goesToTheEnd) {
+        Map<Entry, Predicate<byte[]>> hasKey = new HashMap<>();
+        AtomicLong bytes = new AtomicLong();
+        Predicate<Link> needsValue = link -> isSuspect.test(link.key)
+                && !hasKey.getOrDefault(Entry.behind(link), key -> false).test(link.key);
+        try (Scan scan = scan(index, Keys.FIRST)) {
+            for (TreeNode leaf; (leaf = scan.nextNodeOfAnyTag()) != null; ) {
+                tryOn(leaf, needsValue, Index::keyInMap, (link, given) -> {
+                    if (given != null && !given.contains(link.key)) throw keys.mismatch();
+                    if (given != null && given.size() == 1) return;
+                    hasKey.put(Entry.behind(link), given == null ? key -> true : isProbablyAmong(given));
+                    bytes.addAndGet((given == null ? 0L : given.size()) * Long.BYTES
+                            + link.key.length
+                            + BYTES_TO_REMEMBER_AN_ENTRY);
+                });
+                if (bytes.get() < MAX_REMEMBERED_BYTES) continue;
+                if (!goesToTheEnd) return;
+                hasKey.clear();
+                bytes.set(0);
+            }
+        }
+    }
+
+    private static Predicate<byte[]> isProbablyAmong(NavigableSet<byte[]> given) {
+        long[] checksums =
+                given.stream().mapToLong(IndexCheck::checksum).sorted().toArray();
+        return key -> Arrays.binarySearch(checksums, checksum(key)) >= 0;
+    }
+
     /** Throws if a search could miss an entry. The index must be ready. */
-    void ruleOutMissingKeys(Progress progress) {
+    private void ruleOutMissingKeys(CheckProgress progress, Consumer<byte[]> onKey) {
         if (progress.isDone() || (keys.isProven() && !mayBeDamaged())) return;
         List<Link> expected = new ArrayList<>();
-        try (Scan scan = scan(map, progress.next)) {
+        try (Scan scan = scan(map, progress.next())) {
             for (TreeNode leaf; (leaf = scan.nextNode()) != null; ) {
                 // B5. It has gone back to before the build, so its later entries would be missing.
                 if ((leaf.tag() & bit) == 0 && mayBeDamaged()) throw keys.damage();
-                for (Tried each : tryOn(leaf, key -> key))
-                    for (byte[] key : each.keys) expected.add(new Link(key, each.entry.value));
+                tryOn(leaf, link -> true, key -> key, (link, given) -> {
+                    if (given == null) return;
+                    given.forEach(onKey);
+                    for (byte[] key : given) expected.add(new Link(key, link.value));
+                    if (expected.size() >= MAX_LOOKED_UP_AT_ONCE) checkOff(expected);
+                });
                 if (expected.size() >= MAX_LOOKED_UP_AT_ONCE / 2 || !Keys.isBelow(leaf.high(), Keys.END))
                     checkOff(expected);
                 // An empty map says nothing of a function, so it is worth asking again.
@@ -90,26 +177,37 @@ record IndexCheck(
                 tree,
                 () -> Source.forOnePage(scope(), Name.NONE),
                 new Scan.Bounds(from, Keys.END, false),
-                ReadPath.NONE,
+                null,
                 new TreeMap<>(Keys.ORDER));
     }
 
-    private List<Tried> tryOn(TreeNode leaf, UnaryOperator<byte[]> toKeyInMap) {
+    /** @param then is given null for a value whose keys this program can't tell */
+    private void tryOn(
+            TreeNode leaf,
+            Predicate<Link> isWanted,
+            UnaryOperator<byte[]> toKeyInMap,
+            BiConsumer<Link, @Nullable NavigableSet<byte[]>> then) {
+        record Asked(Link link, CompletableFuture<View> value) {}
         try (TypedScope scope = scope()) {
             Source source = new Source(scope);
-            Map<Link, CompletableFuture<StoredRecord>> values = new LinkedHashMap<>();
-            for (int i = 0; i < leaf.size(); i++) {
-                View value = map.await(source.value(leaf.page(), i, ReadPath.NONE));
+            Queue<Asked> asked = new ArrayDeque<>();
+            for (int i = 0; i < leaf.size() || !asked.isEmpty(); ) {
+                if (i < leaf.size() && asked.size() < MAX_VALUES_AT_ONCE) {
+                    Link link = new Link(leaf.key(i), leaf.page().view().getId(i));
+                    if (isWanted.test(link)) asked.add(new Asked(link, source.read(leaf.value(i), ReadPath.NONE)));
+                    i++;
+                    continue;
+                }
+                Asked first = asked.remove();
+                View value = map.await(first.value);
                 // Otherwise it is a tombstone, or of a type that a newer program has added.
-                if (records.nameOf(value.type()) != null)
-                    values.put(new Link(leaf.key(i), value.id()), records.of(value, source::read));
+                boolean isKnown = records.nameOf(value.type()) != null;
+                then.accept(
+                        first.link,
+                        isKnown
+                                ? keysOf(map.await(records.of(value, source::read)), toKeyInMap.apply(first.link.key))
+                                : null);
             }
-            List<Tried> tried = new ArrayList<>();
-            values.forEach((entry, value) -> {
-                NavigableSet<byte[]> given = keysOf(map.await(value), toKeyInMap.apply(entry.key));
-                if (given != null) tried.add(new Tried(entry, given));
-            });
-            return tried;
         }
     }
 

@@ -8,9 +8,14 @@ import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Floats;
 import io.driftwood.client.typed.StoredRecord;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class IndexKeys<V> {
+    /** Each one more doubles the calls of the function for a write. */
+    private static final int MAX_MIXED_IN_EVERY_WAY = 6;
+
     private static final String REPLACE_IT = ". Add an index with another name, and drop this one";
 
     final IndexDeclaration heaps;
@@ -36,13 +44,16 @@ final class IndexKeys<V> {
     private final Set<String> widened;
     private final boolean mayRound;
 
-    /** Of the components that the header does not list: those in which this program has floats, and those in which only an older one has. */
-    final Set<String> floatsUnlisted;
+    /** Where an older program has floats and this one has none, and those of them that the header does not list. */
+    private final Set<String> allWidened;
 
-    final Set<String> widenedUnlisted;
+    private final Set<String> widenedUnlisted;
 
-    /** Whether the header is known to have a mark for the latter. */
-    volatile boolean isMarked;
+    /** The {@link RoundingMarks} that stop this program's searches. */
+    final Set<String> barringMarks;
+
+    /** Those that the header is known to have. */
+    final Set<String> marked = ConcurrentHashMap.newKeySet();
 
     private IndexKeys(
             Set<String> widenedHere,
@@ -58,9 +69,12 @@ final class IndexKeys<V> {
         widened = new HashSet<>(heaps.floats());
         widened.removeAll(own);
         mayRound = !own.isEmpty() || !widened.isEmpty();
-        floatsUnlisted = new HashSet<>(own);
-        floatsUnlisted.removeAll(heaps.floats());
-        widenedUnlisted = new HashSet<>(component == null ? widenedHere : Set.of());
+        allWidened = new TreeSet<>(component == null ? widenedHere : Set.of());
+        allWidened.addAll(widened);
+        barringMarks = new HashSet<>(own);
+        barringMarks.removeAll(heaps.floats());
+        if (!allWidened.isEmpty()) barringMarks.addAll(ofMixtures(own));
+        widenedUnlisted = new HashSet<>(allWidened);
         widenedUnlisted.removeAll(heaps.floats());
     }
 
@@ -147,11 +161,53 @@ final class IndexKeys<V> {
         throw dependOnRounding("this " + value);
     }
 
-    /** Whether a program that has floats which the header does not list would expect other keys. */
-    boolean needsMark(@Nullable StoredRecord value, byte[] inMap) {
-        if (value == null || widenedUnlisted.isEmpty() || isMarked) return false;
+    /** The marks, not known to be in the header, that bar the programs whose floats would give the value other keys. */
+    Set<String> marksFor(@Nullable StoredRecord value, byte[] inMap) {
+        if (value == null || allWidened.isEmpty()) return Set.of();
+        Set<String> marks = new HashSet<>();
+        if (!marked.containsAll(widenedUnlisted) && hasOtherKeys(value, inMap, allWidened))
+            marks.addAll(widenedUnlisted);
+        if (allWidened.size() > 1
+                && !marked.containsAll(ofMixtures(allWidened))
+                && mixtures(value).anyMatch(floats -> hasOtherKeys(value, inMap, floats)))
+            marks.addAll(ofMixtures(allWidened));
+        return Set.copyOf(marks);
+    }
+
+    private static List<String> ofMixtures(Set<String> components) {
+        return components.stream().map(name -> "*" + name).toList();
+    }
+
+    /** The floats that a version between the first and this one may have. Of too many, it gives each alone, and all but each. */
+    private Stream<Set<String>> mixtures(StoredRecord value) {
+        List<String> names =
+                allWidened.stream().filter(name -> isRounded(value, name)).toList();
+        if (names.size() > MAX_MIXED_IN_EVERY_WAY)
+            return Stream.concat(
+                    Stream.of(allWidened),
+                    names.stream()
+                            .flatMap(one -> Stream.of(
+                                    Set.of(one),
+                                    names.stream()
+                                            .filter(other -> !other.equals(one))
+                                            .collect(Collectors.toSet()))));
+        return IntStream.range(1, 1 << names.size())
+                .mapToObj(bits -> names.stream()
+                        .filter(name -> (bits & (1 << names.indexOf(name))) != 0)
+                        .collect(Collectors.toSet()));
+    }
+
+    private boolean isRounded(StoredRecord value, String asFloat) {
         try {
-            V rounded = value.roundedOtherwise(type, widenedUnlisted);
+            return value.roundedOtherwise(type, Set.of(asFloat)) != null;
+        } catch (RuntimeException isRefusedOnceRounded) {
+            return true;
+        }
+    }
+
+    private boolean hasOtherKeys(StoredRecord value, byte[] inMap, Set<String> floats) {
+        try {
+            V rounded = value.roundedOtherwise(type, floats);
             return rounded != null
                     && !asDeclared(value, inMap).equals(requireNonNull(function).treeKeys(rounded, inMap));
         } catch (RuntimeException hasNoKeysOnceRounded) {

@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *       The first leaf goes first, and so says that a drop has begun.
  *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
  *   <li>B11. A value's keys follow from its stored fields alone: see {@link IndexKeys}.
- *   <li>B12. A program searches an index only once it knows that no entry is missing: see {@link IndexCheck}.
+ *   <li>B12. A program makes sure that an index lacks no entry: see {@link IndexCheck}.
  * </ul>
  */
 final class Indexes<V> implements AutoCloseable {
@@ -90,7 +90,7 @@ final class Indexes<V> implements AutoCloseable {
     private volatile long readyBits;
     private volatile long droppedBits;
 
-    private final Map<Long, IndexCheck.Progress> checks;
+    private final Map<Long, CheckProgress> checks;
 
     /**
      * @param merger null if it had been dropped when this program first heard of it
@@ -119,7 +119,7 @@ final class Indexes<V> implements AutoCloseable {
             Merger map,
             Class<V> type,
             List<Index<V, ?>> indexes,
-            Map<Long, IndexCheck.Progress> checks) {
+            Map<Long, CheckProgress> checks) {
         this.checks = checks;
         this.schema = schema;
         this.kept = kept;
@@ -163,8 +163,7 @@ final class Indexes<V> implements AutoCloseable {
             if (progressOf(tree).isDone() || (isReady && !seen.add(index.bit))) continue;
             IndexCheck check = new IndexCheck(records, map, tree, index.bit, index.keys, new Source(scope)::deadline);
             try {
-                check.ruleOutOtherKeys();
-                if (isReady) check.ruleOutMissingKeys(progressOf(tree));
+                check.atOpen(progressOf(tree), isReady);
             } catch (FreedException | DamagedException toldToASearch) {
                 // The map must open, if only for the index to be dropped.
             } catch (RefusedException outage) {
@@ -174,8 +173,8 @@ final class Indexes<V> implements AutoCloseable {
         return true;
     }
 
-    private IndexCheck.Progress progressOf(BTree index) {
-        return checks.computeIfAbsent(index.root.id(), id -> new IndexCheck.Progress());
+    private CheckProgress progressOf(BTree index) {
+        return checks.computeIfAbsent(index.root.id(), id -> new CheckProgress());
     }
 
     /** Builds those that are declared and not ready, or finishes what another program began. */
@@ -304,7 +303,7 @@ final class Indexes<V> implements AutoCloseable {
         new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller);
         // It may have been empty, out of reach or not there when the map was opened.
         new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline)
-                .ruleOutMissingKeys(progressOf(found.merger.tree));
+                .beforeSearch(progressOf(found.merger.tree));
         return new Kept<>(found.keys, found.merger);
     }
 
@@ -375,8 +374,9 @@ final class Indexes<V> implements AutoCloseable {
     CompletableFuture<?> markRounding(TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
         List<CompletableFuture<Void>> marks = new ArrayList<>(0);
         for (Stored<V> each : stored)
-            if ((tag & each.bit) != 0 && each.keys != null && !isDropped(each) && each.keys.needsMark(value, inMap))
-                marks.add(new RoundingMarks(schema.heap(), header, each.field(), each.keys).mark(tx));
+            if ((tag & each.bit) != 0 && each.keys != null && !isDropped(each))
+                marks.add(new RoundingMarks(schema.heap(), header, each.field(), each.keys)
+                        .mark(tx, each.keys.marksFor(value, inMap)));
         return Parts.all(marks.stream());
     }
 
@@ -461,13 +461,14 @@ final class Indexes<V> implements AutoCloseable {
         Stored<V> target = named(index.name);
         if (target == null || target.merger == null || target.keys == null) return false;
         IndexKeys<V> keys = target.keys;
+        RoundingMarks marks = new RoundingMarks(schema.heap(), header, target.field(), keys);
         ReadPath valuePath = Fetch.<V>alone().path(type);
         new IndexBuild(
                         map,
                         valuePath,
                         target.merger,
                         target.bit,
-                        (source, leaf) -> entriesOf(keys, source, leaf, valuePath))
+                        (source, leaf) -> entriesOf(keys, marks, source, leaf, valuePath))
                 .run();
         inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
         if (isOwn) progressOf(target.merger.tree).reach(Keys.END);
@@ -476,7 +477,8 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */
-    private List<TreeNode.Entry> entriesOf(IndexKeys<V> index, Source source, TreeNode leaf, ReadPath valuePath) {
+    private List<TreeNode.Entry> entriesOf(
+            IndexKeys<V> index, RoundingMarks marks, Source source, TreeNode leaf, ReadPath valuePath) {
         int undeclared = countUndeclared(source.context(), leaf.tag());
         Pace pace = new Pace(schema.heap(), true);
         List<TreeNode.Entry> entries = new ArrayList<>(leaf.size());
@@ -488,6 +490,8 @@ final class Indexes<V> implements AutoCloseable {
                 StoredRecord value = pace.result(records.of(view, source::read));
                 NavigableSet<byte[]> own = index.toAdd(value, inMap);
                 checkSize(Map.of(index, own), value, inMap, undeclared);
+                Set<String> needed = index.marksFor(value, inMap);
+                if (!needed.isEmpty()) marks.markNow(schema, needed);
                 return completedFuture(own);
             }));
             for (byte[] key : keys) entries.add(new TreeNode.Entry(key, view.ref()));

@@ -207,13 +207,18 @@ final class MapLoader<V> {
     }
 
     private CompletableFuture<Void> save(Chunk<V> chunk) {
+        return save(chunk, false);
+    }
+
+    /** @param sendsApart whether its value is made beforehand, since a commit has no room for that and the one that it replaces */
+    private CompletableFuture<Void> save(Chunk<V> chunk, boolean sendsApart) {
         if (failure.get() != null) return Pace.DONE;
         List<EntryWrite<V>> writes = chunk.writes;
         TypedScope scope = tree.schema.scope();
         AtomicInteger attempts = new AtomicInteger();
         return scope.transactAsync(tx -> {
                     attempts.incrementAndGet();
-                    return write(tx, writes);
+                    return write(tx, writes, new EntryWrites.Way(sendsApart ? scope.raw() : null, false));
                 })
                 .handle((done, thrown) -> thrown)
                 .thenCompose(thrown -> {
@@ -224,6 +229,8 @@ final class MapLoader<V> {
                         saved.addAndGet((long) writes.size() + chunk.repeats);
                         return Pace.DONE;
                     }
+                    if (writes.size() == 1 && !sendsApart && !hasIndexes && SmallerLeaves.wouldHelp(thrown))
+                        return save(chunk, true);
                     if (writes.size() == 1 || !mayDoInHalves(thrown, attempts.get() > 1)) return failedFuture(thrown);
                     int half = writes.size() / 2;
                     return save(new Chunk<>(writes.subList(0, half), 0))
@@ -240,14 +247,14 @@ final class MapLoader<V> {
                         && !(thrown instanceof HeapFullException));
     }
 
-    private CompletableFuture<Boolean> write(TypedTransaction tx, List<EntryWrite<V>> writes) {
+    private CompletableFuture<Boolean> write(TypedTransaction tx, List<EntryWrite<V>> writes, EntryWrites.Way way) {
         name.joinIfTransaction(tx);
         TreeChanges changes = TreeChanges.of(merger, tx);
         changes.keepLeavesWithValues();
         List<byte[]> keys = writes.stream().map(EntryWrite::key).toList();
         return readCrowdedLeaves(new Source(tx), changes, keys, new ArrayList<>())
-                .thenCompose(
-                        done -> writer.make(new Pace(heap, false), tx, writes).thenApply(old -> true));
+                .thenCompose(done ->
+                        writer.make(new Pace(heap, false), tx, writes, way).thenApply(old -> true));
     }
 
     /** A leaf that gets many keys will be read whole anyway, to be rewritten. Read now, it answers all their look-ups. */

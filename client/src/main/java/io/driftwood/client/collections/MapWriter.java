@@ -3,9 +3,11 @@ package io.driftwood.client.collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.OutcomeUnknownException;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +57,27 @@ final class MapWriter<V> {
 
     /** Gives what the key had, whether or not the condition held. */
     CompletableFuture<@Nullable Handle<V>> write(Pace pace, Context context, EntryWrite<V> write) {
-        if (context instanceof TypedTransaction tx) return inTransaction.make(pace, tx, List.of(write));
+        return write(pace, context, write, EntryWrites.Way.USUAL);
+    }
+
+    /** @param way counts only in a transaction, since a plain call finds its own */
+    CompletableFuture<@Nullable Handle<V>> write(Pace pace, Context context, EntryWrite<V> write, EntryWrites.Way way) {
+        if (context instanceof TypedTransaction tx) return inTransaction.make(pace, tx, List.of(write), way);
         return new PlainCall(pace, (TypedScope) context, write).tryBatch();
+    }
+
+    /** Runs a body that reads a value and replaces it. If a commit of its own has no room for both, the new one is sent apart. */
+    static <V> @Nullable V update(
+            Driftwood heap, Context caller, BiFunction<TypedTransaction, EntryWrites.Way, @Nullable V> body) {
+        Context context = Parts.forOneCall(caller);
+        try {
+            return Parts.<@Nullable V>transact(context, tx -> body.apply(tx, EntryWrites.Way.USUAL));
+        } catch (BadArgumentException refusal) {
+            if (context instanceof TypedTransaction || !SmallerLeaves.wouldHelp(refusal)) throw refusal;
+            try (Scope apart = Parts.scopeFor(heap, context)) {
+                return Parts.<@Nullable V>transact(context, tx -> body.apply(tx, new EntryWrites.Way(apart, false)));
+            }
+        }
     }
 
     private boolean isCramped(Ref leaf) {

@@ -1,0 +1,98 @@
+package io.driftwood.embedded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.HeapName;
+import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.testing.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A record's floats are widened in several releases, so that a version in between rounds only some. */
+class SeveralWidenedFloatsTest extends IndexCase {
+    private static final Index<First, Boolean> FIRST = Index.of("room", Boolean.class, it -> it.weight < it.limit);
+    private static final Index<Second, Boolean> SECOND = Index.of("room", Boolean.class, it -> it.weight < it.limit);
+    private static final Index<Third, Boolean> THIRD = Index.of("room", Boolean.class, it -> it.weight < it.limit);
+
+    @Immutable
+    @HeapName("Load")
+    record First(float weight, float limit) {}
+
+    @Immutable
+    @HeapName("Load")
+    record Second(double weight, float limit) {}
+
+    @Immutable
+    @HeapName("Load")
+    record Third(double weight, double limit) {}
+
+    @Immutable
+    @HeapName("Seven")
+    record Narrow(float a, float b, float c, float d, float e, float f, float g) {}
+
+    @Immutable
+    @HeapName("Seven")
+    record Mixed(float a, float b, double c, double d, double e, double f, double g) {}
+
+    @Immutable
+    @HeapName("Seven")
+    record Wide(double a, double b, double c, double d, double e, double f, double g) {}
+
+    SeveralWidenedFloatsTest(Driftwood heap) {
+        super(heap);
+        Schema.declare(heap, First.class, Narrow.class);
+    }
+
+    @Test
+    void aWriteThatOnlyTheVersionInBetweenWouldMissStopsOnlyItsSearches() {
+        Program<Third> third = open(Third.class, THIRD);
+        assertOnlyTheSecondIsStopped(third);
+    }
+
+    @Test
+    void soItDoesIfTheFirstVersionBuiltTheIndex() {
+        open(First.class, FIRST);
+        assertOnlyTheSecondIsStopped(open(Third.class, THIRD));
+    }
+
+    private void assertOnlyTheSecondIsStopped(Program<Third> third) {
+        third.put("a", new Third(2, 1));
+        Program<First> first = open(First.class, FIRST);
+        Program<Second> second = open(Second.class, SECOND);
+        third.put("b", new Third(0.1, 0.2));
+        assertEquals(List.of("b"), second.find(SECOND, true));
+        third.put("c", new Third(0.1, 0.1));
+        assertThrows(WrongTypeException.class, () -> second.find(SECOND, true));
+        assertEquals(List.of("b"), first.find(FIRST, true));
+        assertEquals(List.of("b"), third.find(THIRD, true));
+    }
+
+    @Test
+    void aBuildMarksTheIndexToo() {
+        Program<Second> second = open(Second.class, SECOND.withoutBuilding());
+        open(Third.class).put("a", new Third(0.1, 0.1));
+        open(Third.class, THIRD);
+        assertThrows(WrongTypeException.class, () -> second.find(SECOND, true));
+    }
+
+    @Test
+    @KnownBug("two-widened-floats-hide-entry")
+    void noMixtureOfSevenHidesAnEntry() {
+        Index<Mixed, Boolean> index = Index.of("odd", Boolean.class, it -> it.a > it.c && it.b > it.d);
+        Program<Wide> wide = open(Wide.class, Index.of("odd", Boolean.class, (Wide it) -> it.a > it.c && it.b > it.d));
+        wide.put("a", new Wide(0, 0, 0, 0, 0, 0, 0));
+        Program<Mixed> mixed = open(Mixed.class, index);
+        wide.put("b", new Wide(0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1));
+        try {
+            assertEquals(List.of("b"), mixed.find(index, true));
+        } catch (WrongTypeException refusal) {
+            assertFalse(refusal.mayHaveTakenEffect());
+        }
+    }
+}
