@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -9,12 +10,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that do no harm if they are kept for a while after the program has let go: they take little memory, and hold no handle. */
 final class SmallValues {
-    private static final int MAX_BYTES = 256;
+    /** One that is kept in vain must not take much more than the weak reference that it saves. */
+    private static final int MAX_BYTES = 64;
+
     private static final int HEADER_BYTES = 16;
     private static final long TOO_LARGE = -1;
 
@@ -61,7 +65,10 @@ final class SmallValues {
         if (value instanceof Map<?, ?> map) return leftAfterEach(map.values(), leftAfterEach(map.keySet(), left));
         if (type.isArray() && type.getComponentType().isPrimitive())
             return left - (long) Long.BYTES * Array.getLength(value);
-        return SimpleTypes.of(type) != null ? left : TOO_LARGE;
+        boolean isSimple = MethodType.methodType(type).hasWrappers()
+                || value instanceof UUID
+                || type.getPackageName().equals("java.time");
+        return isSimple ? left : TOO_LARGE;
     }
 
     private static long leftAfterEach(Collection<?> elements, long room) throws IllegalAccessException {
