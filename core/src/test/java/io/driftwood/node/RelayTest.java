@@ -79,7 +79,9 @@ class RelayTest {
     @Test
     void aRelayStopsBeforeItsLinkIsTooFullForReplication() {
         cluster.queuedBetweenNodes = 600 << 10;
-        inside(asHostile(write(1, 1, new Writer().bytes(new byte[8 << 10]))), MessageType.UNREACHABLE);
+        var answers = asHostile(write(1, 1, new Writer().bytes(new byte[8 << 10])));
+        inside(answers, MessageType.UNREACHABLE);
+        assertEquals(1, answers.size(), "the write has not arrived, or it would have been answered");
     }
 
     @Test

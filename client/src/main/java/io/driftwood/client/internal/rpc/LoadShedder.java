@@ -65,6 +65,11 @@ final class LoadShedder {
         sinceNs = nowNs;
     }
 
+    /** A queue's limit has refused a request, without which the backlog would have grown. */
+    void overflowed(long nowNs) {
+        grewNs = nowNs;
+    }
+
     void resolved(int count) {
         resolved += count;
     }

@@ -130,7 +130,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
     @Nullable
     CallFailure offer(Request request) {
         CallFailure refusal = queues.refusal(request, parked);
-        if (refusal != null) return refusal;
+        if (refusal != null) {
+            sessions.shedder.overflowed(loop.now());
+            return refusal;
+        }
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
         queues.add(request);
         wake();
