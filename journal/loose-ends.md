@@ -79,3 +79,8 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
 - **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. [slow-taken-for-overload](bugs/slow-taken-for-overload.md) has its likely cause.
+- **Eight tests failed at `6e96453e`, in one run under a load of six to seven times the cores.** `TortureTest`, `AvailabilityTest`, `LateOutcomesTest` and `OlderWritersTest` had calls that were late. `CollectionTest` and `ExactlyOnceTest` ran out of time.
+  `OverloadTest` and `ContainerMemoryTest` had calls refused as an overload, before [slow-taken-for-overload](bugs/slow-taken-for-overload.md) was fixed. That the load caused the others is likely, but was not shown.
+- **Shards that are added after two restores in a row** skip generations from the same range, so their gap can be far smaller than H9's. No id was seen to repeat.
+- **After a salvage has lost a list's page,** every `add` that reaches it throws `LostException`.
+- **A relay that carries a detour's large answers** was twice named slow, and lost its shard. And on crowded cores a cold start had calls refused as an overload, with no control.

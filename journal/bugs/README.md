@@ -354,10 +354,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [backup-beside-cut-link](backup-beside-cut-link.md) | no backup could be made while a follower was cut off from its leader | fixed |
 | [backup-fails-half-full](backup-fails-half-full.md) | no backup could be made of a cluster that was half full | fixed |
 | [behind-splits-mixed-members](behind-splits-mixed-members.md) | members of two releases applied a request differently | fixed |
+| [blocked-callbacks-hold-up-channel-calls](blocked-callbacks-hold-up-channel-calls.md) | blocked callbacks held up blocking calls on channels | fixed |
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
 | [bounded-add-after-append](bounded-add-after-append.md) | an add that was out of bounds was refused as a conflict, for ever | fixed |
 | [bulk-call-refuses-itself](bulk-call-refuses-itself.md) | one `putAll` overran the client's queues on an idle cluster | fixed |
 | [bystander-write-held](bystander-write-held.md) | the collector holds up a large write that has no references | fixed |
+| [capped-backlog-never-sheds](capped-backlog-never-sheds.md) | an overload that filled a client's queue was no longer shed | fixed |
 | [caught-unreadable-stops-queue](caught-unreadable-stops-queue.md) | a worker that caught an unreadable message never got past it | fixed |
 | [changed-index-misses-entries](changed-index-misses-entries.md) | an index whose function had changed missed entries | **open** |
 | [channel-outgrows-capacity](channel-outgrows-capacity.md) | a channel for 4 held 200 messages | **open** |
@@ -374,20 +376,25 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [converted-blank-unreadable](converted-blank-unreadable.md) | a blank of format 2 could not be read after the conversion | fixed |
 | [copy-after-set-loses-data](copy-after-set-loses-data.md) | a record that was read after a set in the same transaction lacked its newer data | fixed |
 | [costly-bounds-hold-other-shards](costly-bounds-hold-other-shards.md) | one frame of locks held a node's loop for over a second | fixed |
-| [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | **open** |
+| [costly-flood-deposes-leaders](costly-flood-deposes-leaders.md) | a flood of costly calls deposes one leader after another | fixed |
+| [costly-frame-deposes-leader](costly-frame-deposes-leader.md) | one frame of calls that have just become costly can cost an election | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
 | [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | fixed |
+| [dead-channels-take-all-client-room](dead-channels-take-all-client-room.md) | sends to many channels of a dead shard got all large calls refused | fixed |
 | [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
 | [dead-programs-outlast-restarts](dead-programs-outlast-restarts.md) | dead programs never expired during rolling restarts, and the heap filled | fixed |
 | [dead-shard-takes-all-client-room](dead-shard-takes-all-client-room.md) | calls that waited for one shard or channel got all large calls refused | fixed |
+| [decoded-receive-is-acknowledged](decoded-receive-is-acknowledged.md) | a commit acknowledged a message that its body had read, though a later stage was skipped | fixed |
 | [deep-stack-hangs-transaction](deep-stack-hangs-transaction.md) | an error was swallowed, and the transaction never ended | fixed |
 | [deleted-lock-file](deleted-lock-file.md) | a second node could use a data directory once its lock file was deleted | fixed |
 | [detour-fails-bulk](detour-fails-bulk.md) | a busy relay is taken for a dead one, and large calls on a detour fail | fixed |
 | [detour-starves-lease](detour-starves-lease.md) | a program expires while its large writes crowd its detour | fixed |
+| [detour-stuck-on-crowded-relay](detour-stuck-on-crowded-relay.md) | a detour stayed on a relay that passed only small frames | fixed |
 | [discard-all-repeats](discard-all-repeats.md) | a resent `discard --all` discarded a target that was kept after it | fixed |
 | [discard-logged-before-switch](discard-logged-before-switch.md) | a node would log a command that members of the earlier release cannot read | fixed |
 | [disk-lost-in-conversion](disk-lost-in-conversion.md) | one lost disk left a converted cluster with only a salvage | fixed |
+| [embedded-by-registrar-reaches-real-cluster](embedded-by-registrar-reaches-real-cluster.md) | a test that set the embedded property from a bean reached the real cluster | fixed |
 | [embedded-slice-reaches-real-cluster](embedded-slice-reaches-real-cluster.md) | a slice test that asked for the embedded cluster reached the real one | fixed |
 | [embedded-stuck-after-close](embedded-stuck-after-close.md) | a client that was closed in one test's outage failed the next test | fixed |
 | [embedded-test-in-child-context](embedded-test-in-child-context.md) | a child context's bean sent a Spring test to the real cluster | fixed |
@@ -405,19 +412,25 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | fixed |
 | [finish-upgrade-bars-transaction](finish-upgrade-bars-transaction.md) | on crowded nodes, a transaction within the limits could never commit under protocol 10 | fixed |
 | [finish-upgrade-fills-heap](finish-upgrade-fills-heap.md) | finishing an upgrade made a working heap refuse allocations | fixed |
+| [first-search-outlasts-transaction](first-search-outlasts-transaction.md) | a first search read the whole map in its transaction | fixed |
+| [flock-wrapper-refused](flock-wrapper-refused.md) | a node would not start under a script that locks its data directory | fixed |
 | [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledged a message if another future's stage that waited for it was given up | fixed |
+| [former-stop-strands-object](former-stop-strands-object.md) | an object was out of reach while a shard that it had passed through was down | fixed |
 | [full-channel-refuses-at-once](full-channel-refuses-at-once.md) | a send was refused long before its deadline | fixed |
 | [full-heap-refuses-removal](full-heap-refuses-removal.md) | a full heap refused to remove an entry with many index keys | fixed |
 | [full-node-never-returns](full-node-never-returns.md) | a node whose disk was too small stays out of its groups after the heap has shrunk | fixed |
 | [full-tables-moved](full-tables-moved.md) | a node can exit when it is sent many shards whose tables are over its share | fixed |
 | [get-shows-other-bytes](get-shows-other-bytes.md) | `get` showed a value's tag and length among its bytes | fixed |
+| [held-records-fill-heap-again](held-records-fill-heap-again.md) | small records that were not all numbers filled the Java heap | fixed |
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
 | [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program lasted for seconds if it had a backlog | fixed |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
+| [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-offload-thread](late-offload-thread.md) | a shortage of threads could end a running node | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
+| [latin1-directory-refused](latin1-directory-refused.md) | a node would not start on a directory whose name is not UTF-8 | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
 | [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
@@ -425,6 +438,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
+| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | **open** |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
@@ -441,8 +455,11 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
 | [older-float-declares-second](older-float-declares-second.md) | an older program with a float can't start where a double was declared first | **open** |
 | [older-release-declares-second](older-release-declares-second.md) | an older program could not start on a heap where a newer one had declared first | fixed |
+| [one-put-async-fills-heap](one-put-async-fills-heap.md) | one putAsync moved every held record into a large table | fixed |
 | [only-consumer-out-of-order](only-consumer-out-of-order.md) | after a cancelled receive or lease, messages came out of order | fixed |
 | [open-backup-changes](open-backup-changes.md) | an open backup's count of messages changed as it was read | fixed |
+| [open-fills-java-heap](open-fills-java-heap.md) | open held too many large values at once | fixed |
+| [open-quadratic-in-keys](open-quadratic-in-keys.md) | open read a value once for each of its index keys | fixed |
 | [other-field-conflicts](other-field-conflicts.md) | a read of one field conflicts with a transaction's write of another | **open** |
 | [other-record-loses-its-tag](other-record-loses-its-tag.md) | an older program's copy turned one record of a sealed interface into another | fixed |
 | [outage-passes-its-bound](outage-passes-its-bound.md) | garbage passes its bound in an outage, once the live objects have turned over | **open** |
@@ -453,18 +470,23 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [queue-outgrows-its-limit](queue-outgrows-its-limit.md) | a program ran out of memory before its queue's limit refused it | fixed |
 | [range-bound-widens](range-bound-widens.md) | a second upper bound widened a range | fixed |
 | [read-records-fill-java-heap](read-records-fill-java-heap.md) | remembering the records that were read doubled a program's memory | fixed |
+| [rebuild-stuck-beside-enough-room](rebuild-stuck-beside-enough-room.md) | a refused replica was not moved to a node that had just enough disk | fixed |
 | [rebuild-stuck-on-full-node](rebuild-stuck-on-full-node.md) | a replica is never rebuilt if the chosen node's disk is full, though another has room | fixed |
 | [receive-past-deadline](receive-past-deadline.md) | receives ended 50 ms late | fixed |
 | [received-record-wipes-newer-fields](received-record-wipes-newer-fields.md) | an older program's message, stored over a value, wiped that value's newer fields | fixed |
 | [record-cannot-become-sealed](record-cannot-become-sealed.md) | a nested record could not be made one of a sealed interface's | fixed |
 | [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) | a commit acknowledged a message whose typed receive had thrown | fixed |
 | [removed-entry-still-found](removed-entry-still-found.md) | a search returned an entry of an empty map | fixed |
+| [repair-fills-a-healthy-node](repair-fills-a-healthy-node.md) | a repair filled the disk of the node that it was sent to | fixed |
 | [repaired-index-still-searched](repaired-index-still-searched.md) | a program went on searching a damaged index after it had been dropped | fixed |
+| [repeated-migrate-skips-proof](repeated-migrate-skips-proof.md) | a second `migrate` succeeded before the copy had its id | fixed |
 | [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | fixed |
 | [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | **open** |
+| [requeue-reorders-only-consumer](requeue-reorders-only-consumer.md) | a consumer that stopped at an unreadable message left the queue out of order | fixed |
 | [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
 | [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
+| [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart left its shard waiting for a dead zone | fixed |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
 | [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
@@ -477,20 +499,26 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [salvage-loses-migrated](salvage-loses-migrated.md) | a salvage lost an object with its birthplace, though its copy had survived | fixed |
 | [salvage-loses-unproven-migrant](salvage-loses-unproven-migrant.md) | a salvage can still lose a migrated object with its birthplace | **open** |
 | [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | fixed |
+| [searches-refused-beside-dead-shard](searches-refused-beside-dead-shard.md) | a map that was opened in an outage answered no search | fixed |
 | [second-plan-splits-cluster](second-plan-splits-cluster.md) | apply succeeded on a directory that had another plan | fixed |
 | [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
 | [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
+| [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
+| [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
+| [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | **open** |
+| [sound-links-called-down](sound-links-called-down.md) | relay groups fell apart in a large cluster, and `status` called sound links down | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [sponsor-restarts](sponsor-restarts.md) | two graceful restarts beside a dead zone left the directory with no leader | fixed |
 | [staggered-stop-refused](staggered-stop-refused.md) | `convert` refuses sound old data whose nodes were stopped seconds apart | accepted |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
+| [starved-by-hasty-writes](starved-by-hasty-writes.md) | a stream of plain writes with a deadline of under a second can starve a transaction | **open** |
 | [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes made a transaction lose every attempt | fixed |
 | [status-overfull-in-restore](status-overfull-in-restore.md) | status called nearly empty nodes overfull during a restore | fixed |
 | [stop-beside-two-silences](stop-beside-two-silences.md) | a node that stops while both partners are silent may count on the wrong one | **open** |
@@ -505,20 +533,26 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [taken-after-failed-commit-loses-message](taken-after-failed-commit-loses-message.md) | an unreadable message was lost if it was taken after its commit had failed | fixed |
 | [taken-after-scope-loses-message](taken-after-scope-loses-message.md) | an unreadable message was lost if it was taken after its scope had closed | fixed |
 | [taken-after-throw-takes-nothing](taken-after-throw-takes-nothing.md) | `taken()` returned a message that was back in its channel | fixed |
+| [third-host-not-used](third-host-not-used.md) | a shard kept two members on one host, though a third host could hold one | fixed |
 | [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
 | [timed-out-sends-outgrow-heap](timed-out-sends-outgrow-heap.md) | sends that their callers had timed out filled the Java heap | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
+| [timeout-on-receive-fails-commit](timeout-on-receive-fails-commit.md) | a timeout on a receive made its transaction fail every time | fixed |
 | [tiny-memory-accepted](tiny-memory-accepted.md) | a node started with 6 bytes of memory | fixed |
 | [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | **open** |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
+| [two-sponsors](two-sponsors.md) | one snapshot went on with two sponsors, and a confirmed write was lost | fixed |
 | [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
+| [two-widened-floats-hide-entry](two-widened-floats-hide-entry.md) | a version that had widened only some floats missed an entry | **open** |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
+| [undo-takes-partial-files](undo-takes-partial-files.md) | `convert undo` took partly deleted old files for whole ones | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
 | [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody took kept a consumer from the rest | fixed |
 | [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
 | [waiting-commits-outgrow-heap](waiting-commits-outgrow-heap.md) | commits that create or send filled the Java heap while they waited | fixed |
+| [wide-prepare-stops-local-collection](wide-prepare-stops-local-collection.md) | wide prepared images stopped a shard's local collection | fixed |
 | [wide-writes-wait](wide-writes-wait.md) | writes that cut very many references wait for the collector | **open** |
 | [widened-float-in-nested-key](widened-float-in-nested-key.md) | a program that widens a float inside an index's key cannot declare that index | fixed |
 | [widened-float-splits-index](widened-float-splits-index.md) | one lambda gave two programs different keys once a float had been widened | fixed |
