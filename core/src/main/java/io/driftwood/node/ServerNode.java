@@ -18,6 +18,7 @@ import io.driftwood.platform.Network;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
+import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.routing.Router;
 import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.Shard;
@@ -317,7 +318,8 @@ public final class ServerNode implements Actor {
             if (!isDone[0]) done.run();
             isDone[0] = true;
         };
-        long electionNs = self.settings.replication().electionNs();
+        // A longer election timeout gives the process no more time to end in.
+        long electionNs = Math.min(self.settings.replication().electionNs(), ReplicationSettings.DEFAULT.electionNs());
         long leftNs = stopBeganNs + STOP_ELECTIONS * electionNs - self.loop.nanoTime();
         self.loop.schedule(Math.max(FAREWELL_ELECTIONS * electionNs, leftNs), () -> {
             if (!closed && !isDone[0]) self.loops.tellMembers(Replication::giveUpOnAnswers);

@@ -285,6 +285,23 @@ class ZoneOutageTest {
         }
     }
 
+    /** A process ends 22 s after its stop began, with or without its pledges. */
+    @Test
+    void aLongElectionTimeoutLeavesAStopTimeForItsPledges() {
+        try (TestCluster cluster = new TestCluster(1)) {
+            cluster.settings = DirectorySettings.DEFAULT;
+            cluster.replication = cluster.replication.withElectionNs(600 * MS);
+            start(cluster, 1, 2, 3);
+            cluster.awaitSettled(3);
+            kill(cluster, 3);
+            cluster.run(3000 * MS);
+            stopWithin(22_000, cluster, 2);
+            stopWithin(22_000, cluster, 1);
+            start(cluster, 1, 2);
+            awaitService(cluster);
+        }
+    }
+
     @Test
     void noStopWaitsForANodeThatHasSaidFarewell() {
         try (TestCluster cluster = cluster(1)) {
