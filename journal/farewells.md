@@ -26,6 +26,8 @@ Here the members prove the first half themselves. Take the first committed entry
 2. Otherwise it follows a recovery R of which the best log knows nothing, and was synced by an earlier successor of B, whose disk has since gone back. R's voters and ours are both majorities. If they share only nodes that said farewell, both needed the same sponsor. So some member that has kept running voted in R.
 3. Every such member must vouch, and does so only for a successor that it met before it voted. So our successor was running before R was won, and the earlier one acknowledged nothing in R.
 
+Step 2 needs R to have rested on the same farewell, and not to have counted that node as having stayed. Two guards see to that: [stayed-and-vouched](bugs/stayed-and-vouched.md).
+
 Without the sponsor, A and C could be cut off from each other, and each go on with a successor of B, the second on a snapshot.
 
 **A sponsor that stops hands nothing on.** It once did ([sponsor-restarts](bugs/sponsor-restarts.md)), and beside [pledges](pledges.md) that gave one identity [two sponsors](bugs/two-sponsors.md). Pledges now cover that case.

@@ -50,6 +50,8 @@ final class FarewellSender {
         unanswered = new ArrayList<>(end.configuration().voters());
         // A learner may have been promoted in an entry that has yet to reach it.
         if (!unanswered.remove(ended) && !end.configuration().learners().contains(ended)) unanswered.clear();
+        // A farewell would hide that recovery from those that vouch.
+        if (vouching.hasVotedSince(end)) unanswered.clear();
         send();
     }
 

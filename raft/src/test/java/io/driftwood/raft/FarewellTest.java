@@ -239,6 +239,37 @@ class FarewellTest {
     }
 
     @Test
+    @KnownBug("late-hand-over-voids-pledges")
+    void pledgesOutlastAHandOverThatArrivesTooLate() {
+        Cluster cluster = group(1, 3);
+        cluster.writing = false;
+        leaveOut(cluster, 3);
+        cluster.run(1000);
+        cluster.node(2).pause(true);
+        cluster.node(1).deliver(Replication::transferLeaderships);
+        cluster.run(200);
+        stop(cluster, 1);
+        cluster.node(2).pause(false);
+        cluster.run(1000);
+        stop(cluster, 2);
+        cluster.node(1).start();
+        cluster.node(2).start();
+        cluster.run(5000);
+        assertNotNull(cluster.leader());
+    }
+
+    @Test
+    void aMemberThatHasVotedInARecoveryWhichItsLogLacksSaysNoFarewell() {
+        Cluster cluster = group(1, 3);
+        leaveOut(cluster, 3);
+        Member voter = cluster.node(1).member();
+        voter.vouching().voted(voter.term() + 1);
+        stop(cluster, 1);
+        cluster.node(1).start();
+        assertWaits(cluster);
+    }
+
+    @Test
     void aPledgeCountsOnlyBesideItsSponsor() {
         Cluster cluster = pledgedPair();
         leaveOut(cluster);

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>A node has <em>stayed</em> if the identities that the configurations name on it are its process's own.
- *   <li>One that has restarted is proved if the named identity said farewell, and every node that has stayed vouches for
+ *   <li>One that has restarted is proved if the named identity said farewell, and every node that has stayed or is rejoining vouches for
  *       its successor. The sponsor must be among those. Otherwise two members that are cut off from each other could
  *       each go on with a successor, of which the second is on a snapshot.
  *   <li>R11. It is also proved if the named identity left a pledge, its sponsor is still named and is proved too, and nobody is in a later term
@@ -38,7 +38,7 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
                 .toList();
         List<Integer> stayed = whole.stream().filter(this::hasStayed).toList();
         List<Integer> vouched = whole.stream()
-                .filter(node -> !stayed.contains(node) && isVouchedFor(node, stayed))
+                .filter(node -> !stayed.contains(node) && isVouchedFor(node, stayed, whole))
                 .toList();
         List<Pledge> pledges = pledges(reports, best);
         // Each round drops the pledges whose sponsors fell in the one before.
@@ -52,6 +52,14 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
                 && configurations.stream()
                         .map(each -> each.on(node))
                         .allMatch(named -> named == null || of(node).selves().contains(named));
+    }
+
+    /** Others may know the latest configuration to be committed, and have counted it as having stayed. */
+    private boolean isRejoining(int node) {
+        Identity named = configurations.getFirst().on(node);
+        return configurations.getLast().on(node) != null
+                && named != null
+                && of(node).selves().contains(named);
     }
 
     private List<Pledge> pledges(Collection<RecoveryReport> reports, LogPosition best) {
@@ -82,8 +90,10 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
         return pledges.stream().map(pledge -> pledge.former().node()).toList();
     }
 
-    private boolean isVouchedFor(int node, List<Integer> stayed) {
-        return stayed.stream().allMatch(other -> vouchers(other, node).findAny().isPresent())
+    private boolean isVouchedFor(int node, List<Integer> stayed, List<Integer> whole) {
+        return whole.stream()
+                        .filter(other -> stayed.contains(other) || (other != node && isRejoining(other)))
+                        .allMatch(other -> vouchers(other, node).findAny().isPresent())
                 && stayed.stream().flatMap(other -> vouchers(other, node)).anyMatch(Voucher::isFromSponsor);
     }
 

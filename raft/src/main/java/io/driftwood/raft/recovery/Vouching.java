@@ -107,13 +107,13 @@ public final class Vouching {
         Farewell farewell = farewells.get(report.node());
         if (farewell == null || farewell.from.equals(report.from())) return;
         // An earlier successor may have counted in that recovery, and this one be on a snapshot of the stopped node.
-        if (hasVotedSince(farewell)) return;
+        if (hasVotedSince(farewell.end)) return;
         if (!report.isWhole() || farewell.end.isAfter(report.end()) || farewell.term > report.term()) return;
         vouchers.put(report.node(), new Voucher(farewell.from, report.from(), farewell.isToSponsor));
     }
 
-    private boolean hasVotedSince(Farewell farewell) {
-        return votedTerm > Terms.of(farewell.end.epoch(), farewell.end.term());
+    public boolean hasVotedSince(LogPosition end) {
+        return votedTerm > Terms.of(end.epoch(), end.term());
     }
 
     public Testimony testimony(@Nullable Pledge pledge) {
