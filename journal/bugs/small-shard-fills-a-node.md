@@ -8,7 +8,7 @@
 
 **Cause.** A node weighs only a copy. While a leader still has its whole log, which is so only for a small shard, a new member is sent that instead.
 
-**Fix.** None yet. A new member could always be sent a checkpoint first.
+**Fix.** None yet. In a trial, `Progress.rejected` sent a checkpoint to every learner with an empty log, and the test passed. But two cases of `RepairPaceTest` then failed, since they expect such a learner to be sent no copy, and it would change how most small groups are repaired. Left to try: a copy only if the state is larger than a segment.
 
 **Tests.** `ShortOfRoomTest.norOneThatIsSentTheShardAsEntries`, which is expected to fail.
 
