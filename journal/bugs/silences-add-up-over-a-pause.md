@@ -12,4 +12,4 @@
 
 **Test.** `ProgramsTest.norOnEitherSideOfAPauseOfItsMajority`.
 
-**Cost.** None.
+**Cost.** See [pauses-keep-dead-program](pauses-keep-dead-program.md).

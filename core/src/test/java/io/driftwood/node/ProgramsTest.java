@@ -230,6 +230,18 @@ class ProgramsTest {
         }
     }
 
+    @Test
+    void butRepeatedPausesDoNotKeepADeadProgram() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            join(cluster, 1, 20_000);
+            for (int pause = 0; pause < 4; pause++) {
+                TestCluster.SEEDS.forEach(address -> cluster.pause(address, 2500 * MS));
+                cluster.run(15_000 * MS);
+            }
+            assertEquals(List.of(), cluster.status().programs());
+        }
+    }
+
     private static void renewForASecond(TestCluster cluster, Joined... programs) {
         for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         cluster.run(1000 * MS);

@@ -71,6 +71,7 @@ final class LeaseManager {
         long grownBytesThen;
 
         boolean ending;
+        boolean wasRestarted;
         boolean isLeaving;
         boolean holdsMessages;
         Runnable ended = () -> {};
@@ -201,6 +202,7 @@ final class LeaseManager {
         silences.heard(program);
         LeaseState lease = lease(program);
         lease.heardAtNs = clockNs.getAsLong();
+        lease.wasRestarted = false;
         lease.grownBytesThen = grownBytes;
     }
 
@@ -268,9 +270,11 @@ final class LeaseManager {
         to.send(body.frame(out, Refs.DIRECTORY));
     }
 
-    /** T3: any program may have been running while the coordinator was not. */
+    /** T3: any program may have been running while the coordinator was not. Each silence is excused once, so the dead still expire. */
     void restartAll() {
         for (ProgramTable.ProgramEntry program : state.programs.all()) {
+            if (lease(program.id()).wasRestarted) continue;
+            lease(program.id()).wasRestarted = true;
             silences.heard(program.id());
             lease(program.id()).heardAtNs = clockNs.getAsLong();
         }
