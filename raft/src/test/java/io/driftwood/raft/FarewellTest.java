@@ -120,6 +120,40 @@ class FarewellTest {
     }
 
     @Test
+    void orOnceItHasAcknowledgedTheOldVotersRemoval() {
+        assertGoesOnAfterARestartAsAMoveEnds(100);
+    }
+
+    @Test
+    @KnownBug("restart-as-a-move-ends")
+    void orWhileItSyncsTheOldVotersRemoval() {
+        assertGoesOnAfterARestartAsAMoveEnds(1);
+    }
+
+    /** Node 4 takes node 2's place, and stops so long after it has appended node 2's removal. */
+    private static void assertGoesOnAfterARestartAsAMoveEnds(long afterMs) {
+        Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
+        cluster.run(300);
+        cluster.node(3).crash();
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(4).diskDelayNs = 5_000_000;
+        cluster.place(0, 1, 4, 3);
+        cluster.await("removal", () -> {
+            var voters = requireNonNull(cluster.node(4).status()).voters();
+            return voters.contains(4) && !voters.contains(2);
+        });
+        cluster.run(afterMs);
+        stop(cluster, 4);
+        cluster.node(4).start();
+        cluster.run(5000);
+        assertNotNull(
+                cluster.leader(),
+                () -> "no leader: "
+                        + cluster.nodes.stream().map(TestNode::status).toList());
+    }
+
+    @Test
     void aDiskFromBeforeTheFarewellIsNotTrusted() {
         Cluster cluster = group(1, 3);
         MemoryDisk old = cluster.node(1).copyOfDisk();

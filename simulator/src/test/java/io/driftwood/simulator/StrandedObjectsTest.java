@@ -141,14 +141,7 @@ class StrandedObjectsTest {
 
     @Test
     void anObjectThatOnlyPassedThroughItIsFoundThroughItsBirthplace() {
-        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(7)));
-        await(scope.setRoot("moved", object));
-        await(scope.migrate(object, Place.onShard(2)));
-        AsyncScope other = connect("other");
-        await(other.migrate(requireNonNull(await(other.getRoot("moved"))), Place.onShard(3)));
-        world.runFor(SECOND);
-        var _ = net.drop(frame -> frame.group() == 2);
-        assertEquals(7, await(scope.getLong(object, 0)));
+        assertEquals(7, await(scope.getLong(passerBy(), 0)));
     }
 
     @Test
@@ -166,6 +159,41 @@ class StrandedObjectsTest {
         await(scope.migrate(object, Place.onShard(1)));
         await(scope.replaceRoot("moved", object));
         return requireNonNull(await(other.getRoot("moved")));
+    }
+
+    @Test
+    @KnownBug("create-near-former-stop")
+    void aTransactionCreatesNearAnObjectThatOnlyPassedThroughIt() {
+        Ref object = passerBy();
+        learnThatItIsSilent();
+        assertNull(failure(scope.transact(tx -> {
+            tx.setRoot("neighbour", tx.create(Place.near(object), Draft.of()));
+            return CompletableFuture.completedFuture(true);
+        })));
+    }
+
+    @Test
+    void andSoDoesAnAllocation() {
+        Ref object = passerBy();
+        learnThatItIsSilent();
+        assertNull(failure(scope.allocate(Place.near(object), Draft.of())));
+    }
+
+    /** Until then a write is sent to it, and is unknown. */
+    private void learnThatItIsSilent() {
+        assertInstanceOf(OutcomeUnknownException.class, failure(scope.allocate(Place.onShard(2), Draft.of())));
+    }
+
+    /** An object on shard 3 that its program last saw on shard 2, which is out of reach from now on. */
+    private Ref passerBy() {
+        Ref object = await(scope.allocate(Place.onShard(1), Draft.of().longs(7)));
+        await(scope.setRoot("moved", object));
+        await(scope.migrate(object, Place.onShard(2)));
+        AsyncScope other = connect("other");
+        await(other.migrate(requireNonNull(await(other.getRoot("moved"))), Place.onShard(3)));
+        world.runFor(SECOND);
+        var _ = net.drop(frame -> frame.group() == 2);
+        return object;
     }
 
     @Test
