@@ -35,7 +35,7 @@ A recovery that does without some nodes needs a majority of proven ones: stayed,
 4. If N0's process is still running, its disk shows its vote in R. If that process was running in R, then N0's farewell or pledge came after the vote, and its term was compared with the report's. Either contradicts step 2.
 5. So both recoveries rest on the end of N0. An identity names one sponsor S0, in its farewell and in its pledge alike, and nobody else ever takes that part. A voucher needs S0's own process. A pledge needs that, or S0 to be still named and itself vouched for or pledged. So S0's node is proven in both recoveries too, and it is the second node of step 2.
 
-A member has *stayed* if the committed configuration names an identity of its process, and the latest names no other on its node. One that is being dropped therefore counts. The steps need only that it has run since before R, and that our recovery needs its vote, as it needs that of every possible member that reports.
+A member has *stayed* if the committed configuration and the latest both name an identity of its process. To count one that is being dropped [lost a write](bugs/dropped-voter-returns.md). The steps need only that it has run since before R, and that our recovery needs its vote, as it needs that of every possible member that reports.
 
 A report may be stale. But a recovery by pledges asks for the very next term after the best log's, and a member that has voted in R refuses that.
 

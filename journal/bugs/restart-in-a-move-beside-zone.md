@@ -1,17 +1,16 @@
-# restart-in-a-move-beside-zone: a new voter's restart left its shard waiting for a dead zone
+# restart-in-a-move-beside-zone: a new voter's restart leaves its shard waiting for a dead zone
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by** an independent check.
 
-**How it showed.** A zone died while a shard was moving, and the move's destination was restarted gracefully just as it became the fourth voter. The shard had no leader until the zone returned.
+**How it shows.** A zone dies while a shard is moving, and the move's destination is restarted gracefully just as it becomes the fourth voter. The shard has no leader until the zone returns. `c0f53b60` served in seven attempts of seven, so this is probably a regression from R10.
 
-**Cause.** The leader logged the removal of the voter that was leaving, and could not commit it. A recovery needs a majority of both configurations, but counted a member as having stayed only if both named it.
+**Cause.** The leader logs the removal of the voter that is leaving, and can't commit it. A recovery needs a majority of both configurations, but counts a member as having stayed only if both name it.
 
-**Fix.** A member has stayed if the committed configuration names it, and the latest names no other identity on its node. It has then run since before any entry that the best log could lack.
+**Attempts.** To keep a leaving voter from being the sponsor changed nothing. To count it as having stayed passed the test and the script, but [lost a write](dropped-voter-returns.md), and was undone.
+One form is fixed: a learner now says farewell, since it may just have been promoted. So its node takes 12 s to stop if the group has no majority.
 
-The first attempt kept a leaving voter from being the sponsor. That changed nothing, since the recovery still lacked its majority. A learner now says farewell too, since it may just have been promoted. That was first left out, as the test passed without it, until an independent check met the case on real processes.
+**What is left to try.** The leader could put off the removal while another voter is silent or has said farewell. That needs no new proof.
 
-**Test.** `FarewellTest.aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode`, and the test of a learner before it.
-
-**Cost.** A node with a learner in a group that has no majority takes 12 s to stop, as one with a voter there does.
+**Test.** `FarewellTest.aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode` is expected to fail. The test of a learner before it passes.

@@ -102,6 +102,7 @@ class FarewellTest {
     }
 
     @Test
+    @KnownBug("restart-in-a-move-beside-zone")
     void aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode() {
         for (int seed = 1; seed <= 15; seed++) {
             Cluster cluster = new Cluster(seed, 4, 3, ReplicationSettings.SMALL);
@@ -112,7 +113,9 @@ class FarewellTest {
             cluster.await(
                     "a fourth voter",
                     () -> requireNonNull(cluster.node(1).status()).voters().contains(4));
+            if (seed % 3 == 0) leaveOut(cluster, 4); // It may then not know that it has been promoted.
             cluster.run(seed % 5);
+            leaveOut(cluster);
             stop(cluster, 4);
             cluster.node(4).start();
             cluster.awaitWrite();

@@ -46,12 +46,9 @@ record ProvenCopies(Map<Integer, Testimony> testimonies, List<Configuration> con
         return Stream.of(stayed, vouched, nodes(pledges)).flatMap(List::stream).toList();
     }
 
-    /** One that the latest configuration is dropping has still run since the committed one named it. */
+    /** One that is being dropped does not count. Whoever knows that to be committed would go on without asking it. */
     private boolean hasStayed(int node) {
-        return configurations.getLast().on(node) != null
-                && configurations.stream()
-                        .map(each -> each.on(node))
-                        .allMatch(named -> named == null || of(node).selves().contains(named));
+        return namesOnly(node, of(node).selves()::contains);
     }
 
     /** Others may know the latest configuration to be committed, and have counted it as having stayed. */

@@ -47,6 +47,36 @@ class ProvenCopiesTest {
         assertEquals(List.of(1, 2), new ProvenCopies(testimonies, List.of(latest, committed)).among(reports, end));
     }
 
+    /** Node 2 may know the removal to be committed, and later recover with an old disk of node 1 alone. */
+    @Test
+    void aVoterThatIsBeingDroppedIsNotProved() {
+        List<Integer> three = List.of(1, 2, 3);
+        Configuration committed = Configuration.founding(
+                three.stream().map(ProvenCopiesTest::first).toList());
+        Configuration latest = committed.without(3);
+        var end = new LogPosition(9, 2, latest);
+        var testimonies = Map.of(
+                1,
+                new Testimony(List.of(first(1)), List.of(), null),
+                3,
+                new Testimony(List.of(first(3)), List.of(), null));
+        List<RecoveryReport> reports = Stream.of(1, 3)
+                .map(node -> new RecoveryReport(
+                        first(node),
+                        2,
+                        RecoveryReport.Standing.RECOVERING,
+                        end,
+                        new LogPosition(8, 2, committed),
+                        three,
+                        null,
+                        List.of(),
+                        null,
+                        false))
+                .toList();
+
+        assertEquals(List.of(1), new ProvenCopies(testimonies, List.of(latest, committed)).among(reports, end));
+    }
+
     private static Identity first(int node) {
         return new Identity(node, 10 + node);
     }
