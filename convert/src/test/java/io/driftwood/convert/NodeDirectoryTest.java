@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.server.disk.Seal;
+import io.driftwood.storage.FileFormat;
+import io.driftwood.testing.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -92,6 +96,31 @@ class NodeDirectoryTest {
                 assertEquals(OLD, contents(data));
                 if (forward == CHANGES) assertEquals(NEW, contents(data.resolve("format-8.undone")));
             }
+        }
+    }
+
+    @Test
+    void oldFilesWithNoSealAreWholeUntilOneIsDeleted(@TempDir Path top) throws IOException {
+        assertTrue(keepsOldFilesWithout(top.resolve("whole")));
+        assertFalse(keepsOldFilesWithout(top.resolve("part"), "checkpoint-1"));
+    }
+
+    @Test
+    @KnownBug("undo-after-interrupted-rm")
+    void deletingTheInventoryTooDoesNotMakeThemWhole(@TempDir Path data) throws IOException {
+        assertFalse(keepsOldFilesWithout(data, "checkpoint-1", "inventory"), "undo would go back with no checkpoint");
+    }
+
+    private static boolean keepsOldFilesWithout(Path data, String... deleted) throws IOException {
+        ByteBuffer stamp = ByteBuffer.allocate(FileFormat.STAMP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        FileFormat.putStamp(stamp, FORMAT);
+        Files.write(fill(data, "old ").resolve("record-head.0"), stamp.array());
+        Files.writeString(data.resolve("checkpoint-1"), "old checkpoint");
+        try (var directory = new NodeDirectory(data, _ -> {})) {
+            directory.putGuard(FORMAT, 1);
+            convert(directory);
+            for (String file : deleted) Files.delete(directory.kept(FORMAT).resolve(file));
+            return directory.keepsOldFiles();
         }
     }
 }
