@@ -366,6 +366,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
 | [client-dead-after-oom](client-dead-after-oom.md) | a full Java heap left calls and `close` waiting for ever | fixed |
 | [close-loses-cancelled-ticket](close-loses-cancelled-ticket.md) | a client closed before it had put a ticket back | fixed |
+| [close-makes-read-unknown](close-makes-read-unknown.md) | a read-only transaction says that it may have taken effect after a close | **open** |
 | [combined-receive-is-acknowledged](combined-receive-is-acknowledged.md) | a commit acknowledged a message whose stage was skipped | fixed |
 | [comment-changes-placement](comment-changes-placement.md) | two forms of comment changed a node's labels in silence | fixed |
 | [commit-hangs-behind-late-sends](commit-hangs-behind-late-sends.md) | transactions behind late sends never ended | fixed |
@@ -380,6 +381,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [costly-frame-deposes-leader](costly-frame-deposes-leader.md) | one frame of calls that have just become costly can cost an election | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
 | [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | fixed |
+| [create-near-former-stop](create-near-former-stop.md) | a transaction cannot create near an object while a shard that the object has left is down | **open** |
 | [dead-channels-take-all-client-room](dead-channels-take-all-client-room.md) | sends to many channels of a dead shard got all large calls refused | fixed |
 | [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
@@ -394,6 +396,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [discard-all-repeats](discard-all-repeats.md) | a resent `discard --all` discarded a target that was kept after it | fixed |
 | [discard-logged-before-switch](discard-logged-before-switch.md) | a node would log a command that members of the earlier release cannot read | fixed |
 | [disk-lost-in-conversion](disk-lost-in-conversion.md) | one lost disk left a converted cluster with only a salvage | fixed |
+| [dropped-voter-returns](dropped-voter-returns.md) | a voter that was being dropped took part in a recovery, and a write was lost | fixed |
 | [embedded-by-registrar-reaches-real-cluster](embedded-by-registrar-reaches-real-cluster.md) | a test that set the embedded property from a bean reached the real cluster | fixed |
 | [embedded-slice-reaches-real-cluster](embedded-slice-reaches-real-cluster.md) | a slice test that asked for the embedded cluster reached the real one | fixed |
 | [embedded-stuck-after-close](embedded-stuck-after-close.md) | a client that was closed in one test's outage failed the next test | fixed |
@@ -425,9 +428,11 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
 | [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program lasted for seconds if it had a backlog | fixed |
+| [large-transactions-refuse-each-other](large-transactions-refuse-each-other.md) | large transactions that share no object are refused on crowded nodes | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
+| [late-hand-over-voids-pledges](late-hand-over-voids-pledges.md) | a failed election leaves two stopped nodes waiting for a dead zone | **open** |
 | [late-offload-thread](late-offload-thread.md) | a shortage of threads could end a running node | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [latin1-directory-refused](latin1-directory-refused.md) | a node would not start on a directory whose name is not UTF-8 | fixed |
@@ -451,6 +456,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
+| [no-pledge-with-long-election](no-pledge-with-long-election.md) | a stop ended before its pledges were due | fixed |
 | [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
 | [older-float-declares-second](older-float-declares-second.md) | an older program with a float can't start where a double was declared first | **open** |
@@ -464,6 +470,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [other-record-loses-its-tag](other-record-loses-its-tag.md) | an older program's copy turned one record of a sealed interface into another | fixed |
 | [outage-passes-its-bound](outage-passes-its-bound.md) | garbage passes its bound in an outage, once the live objects have turned over | **open** |
 | [pause-beside-a-stop](pause-beside-a-stop.md) | a graceful stop beside a short pause left shards with no leader | fixed |
+| [pauses-keep-dead-program](pauses-keep-dead-program.md) | repeated pauses of the cluster kept a dead program alive | fixed |
 | [prepared-pins-stall-shard](prepared-pins-stall-shard.md) | a cycle takes all of a wide prepared image's references in one step | fixed |
 | [probe-ends-node-without-threads](probe-ends-node-without-threads.md) | a health check ended a node that could start no thread | fixed |
 | [queue-kept-in-outage](queue-kept-in-outage.md) | a linked queue grows without bound during an outage | **open** |
@@ -485,8 +492,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [requeue-reorders-only-consumer](requeue-reorders-only-consumer.md) | a consumer that stopped at an unreadable message left the queue out of order | fixed |
 | [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
+| [restart-as-a-move-ends](restart-as-a-move-ends.md) | a graceful restart in a move's last step leaves its shard waiting for a dead zone | **open** |
 | [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
-| [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart left its shard waiting for a dead zone | fixed |
+| [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart leaves its shard waiting for a dead zone | **open** |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
 | [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
@@ -521,6 +529,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [starved-by-hasty-writes](starved-by-hasty-writes.md) | a stream of plain writes with a deadline of under a second can starve a transaction | **open** |
 | [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes made a transaction lose every attempt | fixed |
 | [status-overfull-in-restore](status-overfull-in-restore.md) | status called nearly empty nodes overfull during a restore | fixed |
+| [stayed-and-vouched](stayed-and-vouched.md) | a member could count as having stayed in one recovery, and be vouched for in another | fixed |
 | [stop-beside-two-silences](stop-beside-two-silences.md) | a node that stops while both partners are silent may count on the wrong one | **open** |
 | [stop-beside-zone-and-long-pause](stop-beside-zone-and-long-pause.md) | a restart beside a dead zone and a long pause leaves shards waiting for the zone | fixed |
 | [stop-beside-zone-and-pause](stop-beside-zone-and-pause.md) | a restart beside a dead zone and a short pause left shards waiting for the zone | fixed |
@@ -546,6 +555,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
 | [two-widened-floats-hide-entry](two-widened-floats-hide-entry.md) | a version that had widened only some floats missed an entry | **open** |
+| [undo-after-interrupted-rm](undo-after-interrupted-rm.md) | `convert undo` takes partly deleted old files for whole ones once their inventory is gone | **open** |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [undo-takes-partial-files](undo-takes-partial-files.md) | `convert undo` took partly deleted old files for whole ones | fixed |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
