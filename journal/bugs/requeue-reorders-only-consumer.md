@@ -10,6 +10,8 @@
 
 **Fix.** It is released to its place, and the program remembers it. Only if a later call of that program leases it is it moved to the back, and the call gets the next. To release it only at a close was rejected, since a consumer can stop and stay connected. To move it only if another message had passed it was rejected, since a slow consumer would be held up again.
 
-**Tests.** `UnseenMessagesTest.anUnreadableOneKeepsItsPlaceUntilItsProgramAsksForAnother`, and the two after it.
+That [still broke guarantee 10](unreadable-message-loses-its-place.md), so no message is moved any more.
 
-**Cost.** A round trip for each message that is passed over, which also counts as an attempt. A program remembers up to 65,536. A worker that is a new process for each receive gets the same message until it takes it: nothing tells it from the successor of one that has stopped.
+**Tests.** `UnseenMessagesTest.anUnreadableOneWhoseLeaseHasEndedComesFirstForItsOwnProgramToo`.
+
+**Cost.** A worker that is a new process for each receive gets the same message until it takes it: nothing tells it from the successor of one that has stopped.

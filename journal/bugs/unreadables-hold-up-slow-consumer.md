@@ -8,8 +8,8 @@
 
 **Cause.** A message was set aside only by staying leased, and went back to the front when that ended. The last release dropped it instead.
 
-**Fix.** It now goes to the back, by the new request `REQUEUE`. That happens [when the same program reaches it again](requeue-reorders-only-consumer.md). To lease past such messages every time was rejected: that costs a round trip for each in every receive.
+**Fix.** At first it was moved to the back, by a new request. That [broke guarantee 10](unreadable-message-loses-its-place.md), and is undone. A plain receive now keeps it leased for longer and longer, until its program has got to the end of the channel. A transaction's worker that runs less often than its deadline has to take the message, as the last release's documents say. That file shows why. To lease past such messages every time was rejected: that costs a round trip for each in every receive.
 
-**Test.** `JobsTest.aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo`, and `LeasesTest.aRequeuedMessageGoesToTheBackFromWhereverItWas`.
+**Test.** `UnseenMessagesTest.aConsumerThatReceivesOnceAnHourGetsPastIt`.
 
-**Cost.** A new kind of request in protocol 10. Until an upgrade is finished, or if the program ends, the message still goes to the front. A newer program may get such messages after ones that were sent later. They take up the channel's capacity while they wait.
+**Cost.** A newer program waits for such a message until the older one has given it back, or closes.

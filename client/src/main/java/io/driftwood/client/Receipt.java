@@ -18,6 +18,9 @@ final class Receipt implements HeldMessages.Recipient {
     private boolean isTaken;
     private @Nullable CallFailure whyGivenBack;
 
+    /** For how long the program has been meeting this message, and has not got to the end of its channel. */
+    private volatile long inTheWayNs;
+
     Receipt(HandleOwner scope, HeldMessage leased) {
         this.scope = scope;
         this.engine = scope.engine;
@@ -63,10 +66,10 @@ final class Receipt implements HeldMessages.Recipient {
     @Nullable
     Supplier<Message> keepFor(long asideNs, HandleOwner heir) {
         HandleOwner aside = HandleOwner.scoped(engine);
-        engine.post(() -> engine.program.heldMessages().setAside(leased, aside.rootSet, this));
+        engine.post(() -> inTheWayNs = engine.program.heldMessages().setAside(leased, aside.rootSet, this));
         // A close sets its flag before it joins the queue. So if the flag is still clear, the lease is passed on first.
         if (scope.isClosed()) giveBackUnlessTaken(aside);
-        else engine.afterUnrefused(asideNs).whenDone((none, stopped) -> giveBackUnlessTaken(aside));
+        else giveBackAfter(asideNs, aside);
         if (aside.isClosed()) return null;
         ResultHandles handles = new ResultHandles(heir);
         handles.add(aside);
@@ -76,6 +79,15 @@ final class Receipt implements HeldMessages.Recipient {
             handles.handOver();
             return message;
         };
+    }
+
+    /** It stays for twice as long as it has been in the way, if that is longer. So however slow a consumer is, it gets past. */
+    private void giveBackAfter(long leastNs, HandleOwner aside) {
+        engine.afterUnrefused(leastNs).whenDone((none, stopped) -> {
+            long moreNs = 2 * inTheWayNs - leastNs;
+            if (stopped != null || moreNs <= 0) giveBackUnlessTaken(aside);
+            else engine.afterUnrefused(moreNs).whenDone((later, stoppedLater) -> giveBackUnlessTaken(aside));
+        });
     }
 
     private void giveBackUnlessTaken(HandleOwner aside) {

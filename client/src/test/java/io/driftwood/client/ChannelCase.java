@@ -50,12 +50,7 @@ abstract class ChannelCase {
         List<String> all = new ArrayList<>();
         for (byte[] request : write.requests()) {
             Reader in = Reader.of(request);
-            RequestKind kind = RequestKind.read(in);
-            if (kind == RequestKind.REQUEUE) {
-                all.add(kind.name());
-                continue;
-            }
-            if (kind == RequestKind.COMMIT) in.bool();
+            if (RequestKind.read(in) == RequestKind.COMMIT) in.bool();
             Op op = Op.read(in);
             if (op == Op.ACKNOWLEDGE) in.i64();
             all.add(op == Op.ACKNOWLEDGE || op == Op.RELEASE ? op + " " + Refs.slot(in.i64()) : op.name());

@@ -15,6 +15,7 @@ import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** T2: a message that no caller has had is neither acknowledged nor overtaken. */
 class UnseenMessagesTest extends ChannelCase {
+    private static final long HOUR_MS = 3_600_000;
+
     private UnreadableMessageException rejectIn(Scope receiver) {
         var receive = receiver.async().receive(channel, MINUTE, message -> {
             throw new IllegalStateException("of another version");
@@ -278,37 +281,38 @@ class UnseenMessagesTest extends ChannelCase {
     }
 
     @Test
-    void anUnreadableOneKeepsItsPlaceUntilItsProgramAsksForAnother() {
+    void anUnreadableOneWhoseLeaseHasEndedComesFirstForItsOwnProgramToo() {
         leaveUnread();
-        var next = receive();
-        stage.reply(expect("LEASE"), leased(2));
-        stage.reply(expect("REQUEUE", "LEASE"), ok(), leased(3));
-        assertEquals(3, numberOf(next));
-    }
-
-    @Test
-    void itIsPassedOverOnlyOnce() {
-        leaveUnread();
-        var several = scope.async().lease(channel, 2, MINUTE, MINUTE);
-        stage.reply(expect("LEASE"), leased(2, 3));
-        stage.reply(expect("REQUEUE"), ok());
-        assertEquals(1, result(several).size());
         var next = receive();
         stage.reply(expect("LEASE"), leased(2));
         assertEquals(2, numberOf(next));
     }
 
     @Test
-    void anUnreadableOneIsReleasedIfItsShardCannotRequeueItYet() {
+    void aConsumerThatReceivesOnceAnHourGetsPastIt() {
         leaveUnread();
-        var unused = receive();
-        stage.reply(expect("LEASE"), leased(2));
-        byte[] why = new Writer().string("unknown code").toArray();
-        stage.reply(
-                expect("REQUEUE", "LEASE"),
-                new Writer().code(Outcome.BAD_ARGUMENT).bytes(why),
-                EMPTY);
-        expect("RELEASE 2", "LEASE");
+        stage.pass(HOUR_MS - 5000);
+        assertFalse(rejectIn(scope).mayHaveTakenEffect());
+        stage.pass(2 * HOUR_MS - 1);
+        stage.none(MessageType.WRITE);
+        stage.pass(1);
+        expect("RELEASE 2");
+    }
+
+    @Test
+    void oneThatHasGotToTheEndOfItsChannelKeepsItFromOthersNoLonger() {
+        stage.protocol = 10;
+        stage.openShards(4);
+        assertFalse(rejectIn(scope).mayHaveTakenEffect());
+        var poll = scope.async().receive(channel, Duration.ZERO);
+        stage.reply(expect("LEASE"), EMPTY);
+        assertEquals(Optional.empty(), result(poll));
+        stage.pass(5000);
+        stage.reply(expect("RELEASE 2"), ok());
+        stage.pass(HOUR_MS);
+        assertFalse(rejectIn(scope).mayHaveTakenEffect());
+        stage.pass(5000);
+        expect("RELEASE 2");
     }
 
     @Test

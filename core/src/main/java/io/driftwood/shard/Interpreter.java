@@ -218,7 +218,8 @@ final class Interpreter {
 
     private void runRequest() {
         RequestKind request = RequestKind.read(in);
-        if (request != null) request.checkKnownTo(state.protocol);
+        if (request == RequestKind.BEHIND && state.protocol < RequestPlace.SINCE_PROTOCOL)
+            throw new RequestFailure(RequestPlace.UNKNOWN_YET);
         if (request == RequestKind.BEHIND && kind == FrameKind.WRITE) {
             Outcome ahead = earlier.at(RequestPlace.read(in));
             if (ahead != Outcome.OK) throw new RequestFailure(ahead == Outcome.CHANNEL_FULL ? ahead : Outcome.BUSY);

@@ -14,7 +14,6 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.RequestKind;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
@@ -317,38 +316,5 @@ class LeasesTest {
             int ended = leasedBeforeEntries.get(i - 1) - leasedBeforeEntries.get(i);
             assertTrue(ended <= 2500, "one entry ended " + ended + " leases");
         }
-    }
-
-    private Writer requeuing(Leased lease) {
-        return new Writer()
-                .code(RequestKind.REQUEUE)
-                .i64(channel)
-                .i64(lease.cell)
-                .i32(lease.attempt);
-    }
-
-    @Test
-    void aRequeuedMessageGoesToTheBackFromWhereverItWas() {
-        rig.switchTo(10);
-        send(1, 2, 3, 4, 5);
-        List<Leased> held = lease(HOLDER, 5, 0);
-        assertEquals(Outcome.LEASE_ENDED, outcome(RIVAL, requeuing(held.get(0))));
-        for (int index : new int[] {4, 2, 0}) results(HOLDER, requeuing(held.get(index)));
-        assertEquals(Outcome.LEASE_ENDED, outcome(HOLDER, requeuing(held.get(0))));
-        rig.failOver();
-        send(6);
-        assertEquals(Outcome.OK, acknowledge(HOLDER, held.get(3)));
-        release(HOLDER, held.get(1));
-        assertEquals(List.of("2/2", "5/2", "3/2", "1/2", "6/1"), leaseAll(RIVAL));
-    }
-
-    @Test
-    void beforeTheSwitchARequeueIsRefusedInTheWordsOfVersion9() {
-        send(1);
-        Reader reply = write(HOLDER, requeuing(lease(HOLDER, 1, 0).getFirst()));
-        assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(reply));
-        assertEquals(
-                "malformed request: unknown code 77 for RequestKind",
-                Reader.of(reply.bytes()).string());
     }
 }

@@ -103,7 +103,7 @@ final class ModelCommit {
             case BEGIN_RECALL -> state.delegations.beginRecall(state, model.rootName(), last(in.u16()), out);
             case NOTE_RECALLS -> out.bool(state.delegations.note(in.i64(), last(in.longs())));
             case END_RECALL -> state.delegations.endRecall(model.rootName(), last(in.i64()));
-            case BEHIND, REQUEUE -> require(false);
+            case BEHIND -> require(false);
         }
     }
 

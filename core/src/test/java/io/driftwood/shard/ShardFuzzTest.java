@@ -40,8 +40,8 @@ class ShardFuzzTest {
             assertTrue(counts.containsKey(op.name()), "never " + op);
             assertTrue(op == Op.MIGRATE || counts.containsKey("undone " + op), "never undone: " + op);
         }
-        // Its shards run version 9, which lacks those. BehindTest and LeasesTest have them.
-        for (RequestKind kind : EnumSet.complementOf(EnumSet.of(RequestKind.BEHIND, RequestKind.REQUEUE)))
+        // Its shards run version 9, which lacks that one. BehindTest has it.
+        for (RequestKind kind : EnumSet.complementOf(EnumSet.of(RequestKind.BEHIND)))
             assertTrue(counts.containsKey(kind.name()), "never " + kind);
         for (Op op : Op.values()) {
             if (op != Op.PUTS && !ModelCommit.GUARDS.contains(op) && !ModelCommit.EDITS.contains(op)) continue;

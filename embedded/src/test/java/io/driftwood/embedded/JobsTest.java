@@ -1,6 +1,5 @@
 package io.driftwood.embedded;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -135,12 +134,13 @@ class JobsTest {
     }
 
     @Test
-    void aWorkerThatRunsLessOftenThanItsDeadlineGetsPastItToo() throws Exception {
+    void onceItsLeaseHasEndedItIsAtTheHeadOfItsChannelAgain() throws Exception {
         scope.send(payments, new Paid(7));
         sendPayments(1);
         assertFalse(catchAndCommit().mayHaveTakenEffect());
         while (scope.raw().read(payments).getLong(0) < 2) Thread.sleep(50);
-        assertDoesNotThrow(this::payOne);
+        assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, PATIENCE));
+        assertTrue(payOne());
     }
 
     @Test

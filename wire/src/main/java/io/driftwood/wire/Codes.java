@@ -31,11 +31,7 @@ public final class Codes<E extends Enum<E> & Coded> {
     /** @param code from 0 to 255 */
     public E get(int code) {
         E constant = byCode[code];
-        if (constant == null) throw unknown(code);
+        if (constant == null) throw new MalformedException("unknown code " + code + " for " + name);
         return constant;
-    }
-
-    MalformedException unknown(int code) {
-        return new MalformedException("unknown code " + code + " for " + name);
     }
 }

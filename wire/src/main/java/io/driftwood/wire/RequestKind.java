@@ -54,12 +54,7 @@ public enum RequestKind implements Coded {
      * {@code frame:i64 index:u16 request -> its results}. Since version 10. Runs a request of any other kind, or a batch, only if an earlier
      * one of the session has run (T2): see {@link RequestPlace}. Otherwise it is CHANNEL_FULL if that one was, and else BUSY.
      */
-    BEHIND(76),
-    /**
-     * {@code channel:i64 cell:i64 attempt:i32 ->}. Since version 10. As {@link Op#RELEASE}, but the message goes to the back of its
-     * channel, which the program must hold. It is for one that the program has had, and could not read.
-     */
-    REQUEUE(77);
+    BEHIND(76);
 
     private static final Codes<RequestKind> CODES = Codes.of(RequestKind.class);
 
@@ -75,15 +70,6 @@ public enum RequestKind implements Coded {
         return isBatch ? null : CODES.read(request);
     }
 
-    /** U3: until its own log has switched, a shard refuses a newer kind in the very words of the releases that lack it. */
-    public void checkKnownTo(int protocol) {
-        if (!isKnownTo(protocol)) throw CODES.unknown(code);
-    }
-
-    public boolean isKnownTo(int protocol) {
-        return protocol >= 10 || code < BEHIND.code;
-    }
-
     /** Moves from just after the kind to the first of the request's changes, or to its end if it has none. */
     public void skipHead(Reader request) {
         switch (this) {
@@ -93,7 +79,7 @@ public enum RequestKind implements Coded {
                 request.skip(Long.BYTES);
                 request.skip(Short.BYTES * request.u16() + 1);
             }
-            case ABORT, LEASE_REFS, DELEGATE_ROOT, BEGIN_RECALL, NOTE_RECALLS, END_RECALL, BEHIND, REQUEUE ->
+            case ABORT, LEASE_REFS, DELEGATE_ROOT, BEGIN_RECALL, NOTE_RECALLS, END_RECALL, BEHIND ->
                 request.skip(request.remaining());
         }
     }

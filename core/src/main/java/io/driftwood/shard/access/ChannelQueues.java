@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * is an ordinary edge all the way, and the collector needs no rule for it.
  *
  * <ol>
- *   <li>To <b>send</b> links a cell at the tail. A cell changes its place only if its holder <b>requeues</b> it.
+ *   <li>To <b>send</b> links a cell at the tail. Cells never change places.
  *   <li>To <b>lease</b> finds the first cell that has no lease, raises its attempt, and shows the program the message.
  *   <li>To <b>acknowledge</b> unlinks the cell. Only the holder can, and only by naming the cell's present attempt.
  *   <li>A lease also ends by a release, by its holder's fence, or at its time. The cell is still where it was, so its message is
@@ -218,14 +218,6 @@ public final class ChannelQueues {
     public void release(long cell, int attempt, int program) {
         CellLease lease = heldLease(cell, attempt, program);
         if (lease != null) end(lease);
-    }
-
-    /** Ends a lease, and moves its message to the tail, so that one which its consumer cannot read holds up no other. */
-    public void requeue(long ref, long cell, int attempt, int program) {
-        int channel = channel(ref);
-        checkNotSwept(heap.getRef(channel, LAST));
-        acknowledge(ref, cell, attempt, program);
-        link(channel, cell);
     }
 
     /** The attempt tells a lease from a later one of the same program, which another of its threads may be working on. */

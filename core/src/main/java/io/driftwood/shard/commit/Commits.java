@@ -1,7 +1,6 @@
 package io.driftwood.shard.commit;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
 import io.driftwood.shard.access.Effects;
 import io.driftwood.shard.access.EntryLocks;
@@ -51,7 +50,6 @@ public final class Commits {
     private final Guards guards;
     private final Edits edits;
     private final Puts puts;
-    private final ChannelQueues channels;
     private final EffectWriter writer;
 
     public final LikelyLosers likelyLosers = new LikelyLosers();
@@ -71,7 +69,6 @@ public final class Commits {
         this.guards = new Guards(parts, Reader::i64);
         this.edits = new Edits(parts);
         this.puts = new Puts(parts, outbox);
-        this.channels = parts.channels();
         this.writer = new EffectWriter(parts);
     }
 
@@ -89,7 +86,6 @@ public final class Commits {
                 case BEGIN_RECALL -> delegations.beginRecall(in, results);
                 case NOTE_RECALLS -> delegations.noteRecalls(in, results);
                 case END_RECALL -> delegations.endRecall(in);
-                case REQUEUE -> requeue(in, program);
                 case BEHIND -> throw new RequestFailure("a request can be behind only one other");
             };
         } finally {
@@ -246,11 +242,6 @@ public final class Commits {
         int most = in.u16();
         in.checkEnd();
         leases.grant(sizeClass, least, most, results);
-        return true;
-    }
-
-    private boolean requeue(Reader in, int program) {
-        channels.requeue(in.i64(), in.i64(), in.i32(), program);
         return true;
     }
 }

@@ -169,7 +169,6 @@ final class HostileProgram implements Actor {
             case NOTE_RECALLS -> "n1r";
             case END_RECALL -> "sn";
             case BEHIND -> "nh";
-            case REQUEUE -> "rri";
         };
     }
 

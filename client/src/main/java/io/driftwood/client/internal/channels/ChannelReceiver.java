@@ -132,11 +132,9 @@ final class ChannelReceiver {
     }
 
     /** A call takes only what was leased after it began. Otherwise a message that is no repeat could seem to come out of order. */
-    private boolean deliver(List<HeldMessage> leased, long request) {
+    private boolean deliver(List<HeldMessage> messages, long request) {
         while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
         if (waiters.isEmpty() || request <= Math.max(overtakingThrough, waiters.get(0).afterRequest)) return false;
-        List<HeldMessage> messages = table.held.passOverUnread(leased);
-        if (messages.isEmpty()) return true;
         Waiter waiter = waiters.remove(0);
         for (HeldMessage message : messages) roots.holdEdges(waiter.rootSet, message.image(), 0);
         waiter.caller.take(messages);
@@ -261,6 +259,7 @@ final class ChannelReceiver {
             // A message that has been released since is waiting by now.
             if (number > overtakingThrough) {
                 lastEmptyRequest = Math.max(lastEmptyRequest, number);
+                table.held.unread.forget(terms.channel());
                 seemsEmpty = true;
                 nextWatchNs = loop.now();
             }

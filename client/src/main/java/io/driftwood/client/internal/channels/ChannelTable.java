@@ -63,7 +63,7 @@ public final class ChannelTable {
         this.roots = roots;
         this.protocol = protocol;
         lines = new SendLines(loop, ChannelSender.HELD_UP);
-        held = new HeldMessages(loop, dispatcher, roots, protocol, this::releasing, this::checkSettled);
+        held = new HeldMessages(loop, dispatcher, roots, this::releasing, this::checkSettled);
     }
 
     /** Any thread may call this, before the request is submitted. */

@@ -14,7 +14,6 @@ import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.RequestKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +35,12 @@ public final class HeldMessages {
 
     private static final long RETRY_NS = 50 * MS;
 
-    /** Nothing tells the program when another has taken one. One that it has forgotten is only shown to a caller again. */
-    private static final int MAX_LEFT_UNREAD = 65_536;
-
     private static final CallFailure LET_GO =
             new CallFailure(CallFailure.Kind.CLOSED, "the scope or the client closed while a message was being read");
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
-    private final IntSupplier protocol;
     private final LongConsumer onUnseen;
     private final Runnable onSettled;
 
@@ -55,8 +49,7 @@ public final class HeldMessages {
     /** By channel: the messages that are going back unseen, until the shard has said that they have. */
     private final Map<Long, Set<Access.Acknowledge>> returning = new HashMap<>();
 
-    /** The cells of the messages that have gone back after being set aside, oldest first. */
-    private final Set<Long> leftUnread = new LinkedHashSet<>();
+    final UnreadMessages unread = new UnreadMessages();
 
     private int owed;
 
@@ -81,8 +74,6 @@ public final class HeldMessages {
         /** Whether no caller will have had it, if it goes back. */
         boolean isUnseen;
 
-        boolean isSetAside;
-
         Kept(HeldMessage message, RootSet owner, Recipient recipient) {
             this.recipient = recipient;
             this.message = message;
@@ -92,16 +83,10 @@ public final class HeldMessages {
     }
 
     HeldMessages(
-            ProgramLoop loop,
-            Dispatcher dispatcher,
-            ProgramRoots roots,
-            IntSupplier protocol,
-            LongConsumer onUnseen,
-            Runnable onSettled) {
+            ProgramLoop loop, Dispatcher dispatcher, ProgramRoots roots, LongConsumer onUnseen, Runnable onSettled) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.roots = roots;
-        this.protocol = protocol;
         this.onUnseen = onUnseen;
         this.onSettled = onSettled;
     }
@@ -114,17 +99,21 @@ public final class HeldMessages {
         own(lease);
     }
 
-    /** The lease of a message that a caller could not read is to last as long as another root set, which holds what it points to. */
-    public void setAside(HeldMessage message, RootSet heir, Recipient recipient) {
+    /**
+     * The lease of a message that a caller could not read is to last as long as another root set, which holds what it points to.
+     *
+     * @return for how long the message has been in the program's way, or 0 if its lease can't be made to last
+     */
+    public long setAside(HeldMessage message, RootSet heir, Recipient recipient) {
         Kept lease = kept.get(message.acknowledgement());
-        if (lease == null) return;
+        if (lease == null) return 0;
         roots.holdEdges(heir, message.image(), 0);
         disown(lease);
         lease.owner = heir;
         lease.recipient = recipient;
         lease.isUnseen = false;
-        lease.isSetAside = true;
         own(lease);
+        return message.terms().leaseMs() == 0 ? unread.meet(message, loop.now()) : 0;
     }
 
     private void own(Kept lease) {
@@ -143,27 +132,8 @@ public final class HeldMessages {
         if (lease.commits > 0) return;
         if (lease.recipient.endAndTellIfReceived(LET_GO)) owe(new Acknowledgement(message.acknowledgement()));
         else if (lease.isUnseen) giveBack(message);
-        else {
-            if (lease.isSetAside) leftUnread.add(message.acknowledgement().cell());
-            if (leftUnread.size() > MAX_LEFT_UNREAD)
-                leftUnread.remove(leftUnread.iterator().next());
-            owe(new Release(message.acknowledgement()));
-        }
+        else owe(new Release(message.acknowledgement()));
         forget(lease);
-    }
-
-    /**
-     * Returns those that a waiting call is to get. One that the program has left unread goes to the back instead, or a slow consumer would
-     * never get any other. That waits until now, so that a consumer which stops at such a message leaves the queue in order.
-     */
-    List<HeldMessage> passOverUnread(List<HeldMessage> leased) {
-        if (leftUnread.isEmpty() || !RequestKind.REQUEUE.isKnownTo(protocol.getAsInt())) return leased;
-        List<HeldMessage> others = new ArrayList<>();
-        for (HeldMessage message : leased) {
-            if (leftUnread.remove(message.acknowledgement().cell())) owe(new Requeue(message.acknowledgement()));
-            else others.add(message);
-        }
-        return others;
     }
 
     /** The same, if its call was given up before it could return it. */
@@ -318,27 +288,6 @@ public final class HeldMessages {
         @Override
         Owed again() {
             return new Acknowledgement(lease);
-        }
-    }
-
-    private final class Requeue extends Owed {
-        Requeue(Access.Acknowledge lease) {
-            super(lease);
-            beginWrite().code(RequestKind.REQUEUE);
-            ref(lease.object(), Use.TARGET);
-            ops.i64(lease.cell()).i32(lease.attempt());
-        }
-
-        @Override
-        Owed again() {
-            return new Requeue(lease);
-        }
-
-        /** U3: the map can tell of a switch before the shard's log has it. */
-        @Override
-        protected void onFailure(CallFailure failure) {
-            if (failure.kind() != CallFailure.Kind.REFUSED) owe(new Release(lease));
-            super.onFailure(failure);
         }
     }
 
