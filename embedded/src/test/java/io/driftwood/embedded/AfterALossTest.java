@@ -152,6 +152,38 @@ class AfterALossTest {
         assertEquals(1, list.size(after));
     }
 
+    @Test
+    void aListWhosePageWasLostIsShorterAndGrowsAgain() {
+        Schema former = Schema.declare(cluster.connect(), Booking.class);
+        TypedScope before = former.scope();
+        Handle<Booking> doomed = before.allocate(onLossy, Booking.class, new Booking(0, 0));
+        for (String name : List.of("added to", "walked", "sound")) {
+            HeapList<Booking> made = Stream.generate(() -> HeapList.create(former, Booking.class))
+                    .filter(each -> each.ref().homeShard() != lossy)
+                    .filter(each ->
+                            (each.pageNear(each.add(before, doomed)).homeShard() != lossy) == name.equals("sound"))
+                    .findFirst()
+                    .orElseThrow();
+            before.raw().setRoot(name, made.ref());
+        }
+        cluster.loseAllOf(lossy);
+
+        Schema schema = Schema.declare(cluster.connect(), Booking.class);
+        TypedScope after = schema.scope();
+        for (String name : List.of("added to", "walked")) {
+            Ref header = requireNonNull(after.raw().getRoot(name));
+            HeapList<Booking> list = HeapList.open(schema, header, Booking.class);
+            if (name.equals("walked")) assertEquals(1, list.findPages());
+            assertEquals(0, list.add(after, new Booking(1, 1)));
+            HeapList<Booking> same = HeapList.open(schema, header, Booking.class);
+            after.update(tx -> same.append(tx, new Booking(2, 2)));
+            assertEquals(2, list.size(after));
+            assertEquals(new Booking(1, 1), same.get(after, 0));
+        }
+        Ref sound = requireNonNull(after.raw().getRoot("sound"));
+        assertEquals(1, HeapList.open(schema, sound, Booking.class).size(after), "a page outlasts its lost element");
+    }
+
     /** Its header survives, and says that the first page is full. */
     @Test
     void aListWhoseFirstPageWentBackTakesWritesThere() {

@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.LostException;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a list's pages, and makes them when they are first needed. As with the blocks of an inode, a short list needs no
- * branches. A link never changes once it is set, so the program keeps each one that it has seen.
+ * branches. A link never changes once it is set, so the program keeps each one that it has seen. Only one to a lost part is cleared, and
+ * that is never kept.
  *
  * <pre>
  * header -> page 0
@@ -140,7 +142,7 @@ final class ListPages implements AutoCloseable {
     private @Nullable Part learnChild(
             @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         try (Scope scope = Parts.scopeFor(heap, caller)) {
-            Ref found = scope.getRef(parent.ref, field);
+            Ref found = unlessLost(scope, parent, field, scope.getRef(parent.ref, field));
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
             if (found == null && caller instanceof TypedTransaction tx) {
                 found = linkIfThereIsRoom(tx, parent.ref, field, page, fanOut);
@@ -148,6 +150,26 @@ final class ListPages implements AutoCloseable {
             }
             if (found != null && page == 0 && fullPages.get() > 0 && heap.hasHadLoss()) growAgain(scope, found);
             return remember(parent, field, found, fanOut);
+        }
+    }
+
+    /** Clears a link to a lost part, which leaves the list as if the loss had taken the link too. Returns the link as it then is. */
+    private @Nullable Ref unlessLost(Scope scope, Part parent, int field, @Nullable Ref child) {
+        if (child == null || !heap.mayBeFromBeforeALoss(child) || !isLost(scope, child)) return child;
+        try {
+            Parts.reshape(() -> scope.compareAndSetRef(parent.ref, field, child, null));
+        } catch (BadArgumentException isABackup) {
+            return null;
+        }
+        return scope.getRef(parent.ref, field);
+    }
+
+    private static boolean isLost(Scope scope, Ref part) {
+        try {
+            scope.getRef(part, 0);
+            return false;
+        } catch (LostException lost) {
+            return true;
         }
     }
 
@@ -208,7 +230,8 @@ final class ListPages implements AutoCloseable {
             View view = scope.read(parent.ref);
             for (int field = 0; field < view.refCount(); field++) {
                 int below = parent == header ? field : depth;
-                Part child = remember(parent, field, view.getRef(field), below == 0 ? 0 : FAN_OUT);
+                Part child = remember(
+                        parent, field, unlessLost(scope, parent, field, view.getRef(field)), below == 0 ? 0 : FAN_OUT);
                 if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1);
             }
         }
