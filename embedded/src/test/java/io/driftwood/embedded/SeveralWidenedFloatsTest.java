@@ -10,8 +10,10 @@ import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A record's floats are widened in several releases, so that a version in between rounds only some. */
@@ -19,6 +21,8 @@ class SeveralWidenedFloatsTest extends IndexCase {
     private static final Index<First, Boolean> FIRST = Index.of("room", Boolean.class, it -> it.weight < it.limit);
     private static final Index<Second, Boolean> SECOND = Index.of("room", Boolean.class, it -> it.weight < it.limit);
     private static final Index<Third, Boolean> THIRD = Index.of("room", Boolean.class, it -> it.weight < it.limit);
+    private static final Index<Mixed, Boolean> MIXED = Index.of("odd", Boolean.class, it -> it.a > it.c && it.b > it.d);
+    private static final Index<Wide, Boolean> WIDE = Index.of("odd", Boolean.class, it -> it.a > it.c && it.b > it.d);
 
     @Immutable
     @HeapName("Load")
@@ -82,17 +86,46 @@ class SeveralWidenedFloatsTest extends IndexCase {
     }
 
     @Test
-    @KnownBug("two-widened-floats-hide-entry")
     void noMixtureOfSevenHidesAnEntry() {
-        Index<Mixed, Boolean> index = Index.of("odd", Boolean.class, it -> it.a > it.c && it.b > it.d);
-        Program<Wide> wide = open(Wide.class, Index.of("odd", Boolean.class, (Wide it) -> it.a > it.c && it.b > it.d));
+        Program<Wide> wide = open(Wide.class, WIDE);
         wide.put("a", new Wide(0, 0, 0, 0, 0, 0, 0));
-        Program<Mixed> mixed = open(Mixed.class, index);
+        Program<Mixed> mixed = open(Mixed.class, MIXED);
         wide.put("b", new Wide(0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1));
         try {
-            assertEquals(List.of("b"), mixed.find(index, true));
+            assertEquals(List.of("b"), mixed.find(MIXED, true));
         } catch (WrongTypeException refusal) {
             assertFalse(refusal.mayHaveTakenEffect());
         }
+    }
+
+    @Test
+    void writersTryAMixtureOfSevenOnceItsProgramHasSearched() {
+        Program<Wide> wide = open(Wide.class, WIDE);
+        Program<Mixed> mixed = open(Mixed.class, MIXED);
+        wide.put("a", new Wide(0.2, 0.2, 0.1, 0.1, 0.1, 0.1, 0.1));
+        assertEquals(List.of("a"), mixed.find(MIXED, true));
+        wide.put("b", new Wide(0.3, 0.3, 0.1, 0.1, 0.1, 0.1, 0.1));
+        assertEquals(List.of("a", "b"), mixed.find(MIXED, true));
+        assertEquals(List.of("a", "b"), open(Mixed.class, MIXED).find(MIXED, true));
+        wide.put("c", new Wide(0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1));
+        assertThrows(WrongTypeException.class, () -> mixed.find(MIXED, true));
+    }
+
+    @Test
+    void soDoesOneWhoseTransactionWasUnderWayThen() {
+        Program<Wide> wide = open(Wide.class, WIDE);
+        Program<Mixed> mixed = open(Mixed.class, MIXED);
+        wide.put("a", new Wide(0.2, 0.2, 0.1, 0.1, 0.1, 0.1, 0.1));
+        Supplier<List<String>> search = () -> mixed.find(MIXED, true);
+        AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+        wide.scope().update(tx -> {
+            wide.map().put(tx, "b", new Wide(0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1));
+            if (isFirstAttempt.getAndSet(false))
+                assertEquals(
+                        List.of("a"),
+                        CompletableFuture.supplyAsync(search, Thread::startVirtualThread)
+                                .join());
+        });
+        assertThrows(WrongTypeException.class, search::get);
     }
 }

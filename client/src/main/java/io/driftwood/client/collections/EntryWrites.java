@@ -210,7 +210,7 @@ final class EntryWrites<V> {
                                             edits = indexes.plan(tx, write.key(), found, before, after, sought);
                                             return after;
                                         })
-                                .thenCompose(after -> indexes.markRounding(tx, write.key(), found.tag(), after)));
+                                .thenCompose(after -> indexes.markRounding(pace, tx, write.key(), found.tag(), after)));
             }
 
             private CompletableFuture<@Nullable StoredRecord> seekKeysIfUnreadable(@Nullable StoredRecord old) {

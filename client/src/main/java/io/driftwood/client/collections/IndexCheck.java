@@ -65,7 +65,7 @@ record IndexCheck(
     void atOpen(CheckProgress progress, boolean isReady) {
         if (keys.isProven() || !isReady || progress.hasBegun()) {
             if (!keys.isProven()) ruleOutOtherKeys(key -> true, false);
-            if (isReady) ruleOutMissingKeys(progress, key -> {});
+            if (isReady) toTheEnd(progress);
             return;
         }
         long[] sums = new long[SUMS];
@@ -88,13 +88,16 @@ record IndexCheck(
      */
     void beforeSearch(CheckProgress progress) {
         if (progress.isDone()) return;
-        if (mayBeDamaged()) ruleOutMissingKeys(progress, key -> {});
+        if (mayBeDamaged()) toTheEnd(progress);
         else if (!keys.isProven())
             progress.goOn(
                     map.schema.heap(),
                     deadline.get(),
-                    time -> new IndexCheck(records, map, index, bit, keys, time)
-                            .ruleOutMissingKeys(progress, key -> {}));
+                    time -> new IndexCheck(records, map, index, bit, keys, time).toTheEnd(progress));
+    }
+
+    void toTheEnd(CheckProgress progress) {
+        ruleOutMissingKeys(progress, key -> {});
     }
 
     private static int groupOf(byte[] inIndex) {

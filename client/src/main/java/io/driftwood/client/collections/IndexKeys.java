@@ -52,7 +52,13 @@ final class IndexKeys<V> {
     /** The {@link RoundingMarks} that stop this program's searches. */
     final Set<String> barringMarks;
 
-    /** Those that the header is known to have. */
+    /** This program's floats, if it has widened others. Otherwise it is empty. */
+    final Set<String> ownMixture;
+
+    /** Of the check that begins once the header has that mixture. */
+    final CheckProgress checkOfOwnMixture = new CheckProgress();
+
+    /** The marks that the header is known to have. */
     final Set<String> marked = ConcurrentHashMap.newKeySet();
 
     private IndexKeys(
@@ -73,7 +79,8 @@ final class IndexKeys<V> {
         allWidened.addAll(widened);
         barringMarks = new HashSet<>(own);
         barringMarks.removeAll(heaps.floats());
-        if (!allWidened.isEmpty()) barringMarks.addAll(ofMixtures(own));
+        ownMixture = allWidened.isEmpty() ? Set.of() : own;
+        barringMarks.addAll(ofMixtures(ownMixture));
         widenedUnlisted = new HashSet<>(allWidened);
         widenedUnlisted.removeAll(heaps.floats());
     }
@@ -161,17 +168,35 @@ final class IndexKeys<V> {
         throw dependOnRounding("this " + value);
     }
 
-    /** The marks, not known to be in the header, that bar the programs whose floats would give the value other keys. */
-    Set<String> marksFor(@Nullable StoredRecord value, byte[] inMap) {
+    /** Whether the value has too many mixtures to try, so that it matters which ones programs have. */
+    boolean needsMixturesInUse(@Nullable StoredRecord value) {
+        return value != null
+                && allWidened.size() > MAX_MIXED_IN_EVERY_WAY
+                && !marked.containsAll(ofMixtures(allWidened))
+                && roundedIn(value).size() > MAX_MIXED_IN_EVERY_WAY;
+    }
+
+    /**
+     * The marks, not known to be in the header, that warn the programs whose floats could give the value other keys.
+     *
+     * @param inUse the header's mixtures, if it {@link #needsMixturesInUse needs them}
+     */
+    Set<String> marksFor(@Nullable StoredRecord value, byte[] inMap, List<Set<String>> inUse) {
         if (value == null || allWidened.isEmpty()) return Set.of();
         Set<String> marks = new HashSet<>();
         if (!marked.containsAll(widenedUnlisted) && hasOtherKeys(value, inMap, allWidened))
             marks.addAll(widenedUnlisted);
         if (allWidened.size() > 1
                 && !marked.containsAll(ofMixtures(allWidened))
-                && mixtures(value).anyMatch(floats -> hasOtherKeys(value, inMap, floats)))
-            marks.addAll(ofMixtures(allWidened));
+                && Stream.concat(mixtures(value), inUse.stream())
+                        .anyMatch(floats -> hasOtherKeys(value, inMap, floats))) marks.addAll(ofMixtures(allWidened));
+        if (!marked.containsAll(ofUntried(allWidened)) && needsMixturesInUse(value))
+            marks.addAll(ofUntried(allWidened));
         return Set.copyOf(marks);
+    }
+
+    static List<String> ofUntried(Set<String> components) {
+        return components.stream().map(name -> "+" + name).toList();
     }
 
     private static List<String> ofMixtures(Set<String> components) {
@@ -180,8 +205,7 @@ final class IndexKeys<V> {
 
     /** The floats that a version between the first and this one may have. Of too many, it gives each alone, and all but each. */
     private Stream<Set<String>> mixtures(StoredRecord value) {
-        List<String> names =
-                allWidened.stream().filter(name -> isRounded(value, name)).toList();
+        List<String> names = roundedIn(value);
         if (names.size() > MAX_MIXED_IN_EVERY_WAY)
             return Stream.concat(
                     Stream.of(allWidened),
@@ -195,6 +219,10 @@ final class IndexKeys<V> {
                 .mapToObj(bits -> names.stream()
                         .filter(name -> (bits & (1 << names.indexOf(name))) != 0)
                         .collect(Collectors.toSet()));
+    }
+
+    private List<String> roundedIn(StoredRecord value) {
+        return allWidened.stream().filter(name -> isRounded(value, name)).toList();
     }
 
     private boolean isRounded(StoredRecord value, String asFloat) {

@@ -164,6 +164,7 @@ final class Indexes<V> implements AutoCloseable {
             IndexCheck check = new IndexCheck(records, map, tree, index.bit, index.keys, new Source(scope)::deadline);
             try {
                 check.atOpen(progressOf(tree), isReady);
+                if (isReady) new RoundingMarks(schema.heap(), header, index.field(), index.keys).prepare(scope, check);
             } catch (FreedException | DamagedException toldToASearch) {
                 // The map must open, if only for the index to be dropped.
             } catch (RefusedException outage) {
@@ -300,10 +301,11 @@ final class Indexes<V> implements AutoCloseable {
         for (; found != null && hasLeftHeader(caller, found); found = named(index.name)) reload(caller);
         if (found == null || found.merger == null || found.keys == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
-        new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller);
+        IndexCheck check =
+                new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline);
+        new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller, check);
         // It may have been empty, out of reach or not there when the map was opened.
-        new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline)
-                .beforeSearch(progressOf(found.merger.tree));
+        check.beforeSearch(progressOf(found.merger.tree));
         return new Kept<>(found.keys, found.merger);
     }
 
@@ -371,12 +373,13 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** What has to be in the header before an entry of a leaf with this tag gets the value. */
-    CompletableFuture<?> markRounding(TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
+    CompletableFuture<?> markRounding(
+            Pace pace, TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
         List<CompletableFuture<Void>> marks = new ArrayList<>(0);
         for (Stored<V> each : stored)
             if ((tag & each.bit) != 0 && each.keys != null && !isDropped(each))
                 marks.add(new RoundingMarks(schema.heap(), header, each.field(), each.keys)
-                        .mark(tx, each.keys.marksFor(value, inMap)));
+                        .markFor(pace, tx, value, inMap));
         return Parts.all(marks.stream());
     }
 
@@ -490,7 +493,8 @@ final class Indexes<V> implements AutoCloseable {
                 StoredRecord value = pace.result(records.of(view, source::read));
                 NavigableSet<byte[]> own = index.toAdd(value, inMap);
                 checkSize(Map.of(index, own), value, inMap, undeclared);
-                Set<String> needed = index.marksFor(value, inMap);
+                // No program adds its mixture until the index is ready.
+                Set<String> needed = index.marksFor(value, inMap, List.of());
                 if (!needed.isEmpty()) marks.markNow(schema, needed);
                 return completedFuture(own);
             }));

@@ -1,28 +1,41 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Utf8;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For a function's index that does not hold its writers to the keys that a program with floats would give. A writer whose keys would
  * be others there says so in the header, and such a program then refuses to search. A mark is a component's name. After an asterisk, it
  * bars only a program that has a float there and has widened another.
  *
+ * <p>A name after a plus says that a writer could not try every mixture with that component. A program that has such a mixture then adds it
+ * to the header, after an equals sign. Writers try it from then on, and the program itself checks what they wrote before.
+ *
  * @param field of the header
  */
 record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
+    private static final String IN_USE = "=";
+    private static final String AND = "&";
+
     /** For a build that meets such a value. */
     void markNow(Schema schema, Set<String> marks) {
         try (TypedScope scope = schema.scope()) {
@@ -30,8 +43,25 @@ record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
         }
     }
 
-    /** For a transaction that gives a value such keys. */
-    CompletableFuture<Void> mark(TypedTransaction tx, Set<String> marks) {
+    /** For a transaction that gives an entry the value. It validates the mixtures that it has tried. */
+    CompletableFuture<Void> markFor(Pace pace, TypedTransaction tx, @Nullable StoredRecord value, byte[] inMap) {
+        if (!keys.needsMixturesInUse(value)) return mark(tx, keys.marksFor(value, inMap, List.of()));
+        return pace.after(tx.raw().getBytesAsync(tx.raw().keep(header), field))
+                .thenCompose(line -> mark(tx, keys.marksFor(value, inMap, mixturesAmong(marksIn(line)))));
+    }
+
+    private static Set<String> marksIn(byte[] line) {
+        return IndexDeclaration.parse(Utf8.decode(line)).unrounded();
+    }
+
+    private static List<Set<String>> mixturesAmong(Set<String> marks) {
+        return marks.stream()
+                .filter(mark -> mark.startsWith(IN_USE))
+                .map(mark -> Set.of(mark.substring(IN_USE.length()).split(AND, -1)))
+                .toList();
+    }
+
+    private CompletableFuture<Void> mark(TypedTransaction tx, Set<String> marks) {
         if (marks.isEmpty()) return Pace.DONE;
         Scope scope = Parts.scopeFor(heap, tx);
         // Not in the transaction, which would see its own mark, and may never commit.
@@ -61,14 +91,40 @@ record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
                         IndexDeclaration.in(view, field).withUnrounded(marks).toBytes()));
     }
 
+    /** When the map is opened, so that no search has to wait for a check that could have been made then. */
+    void prepare(TypedScope scope, IndexCheck entries) {
+        try {
+            if (!keys.ownMixture.isEmpty()) check(scope, entries);
+        } catch (WrongTypeException | OutcomeUnknownException leftToASearch) {
+            // The map's other calls work all the same.
+        }
+    }
+
     /** Throws if a search by this program could miss an entry. */
-    void check(Context caller) {
+    void check(Context caller, IndexCheck entries) {
         if (keys.barringMarks.isEmpty()) return;
         byte[] line = caller instanceof TypedTransaction tx
                 ? tx.raw().getBytes(tx.raw().keep(header), field)
                 : ((TypedScope) caller).raw().getBytes(header, field);
-        if (!Collections.disjoint(
-                keys.barringMarks, IndexDeclaration.parse(Utf8.decode(line)).unrounded()))
+        Set<String> marks = marksIn(line);
+        if (!Collections.disjoint(keys.barringMarks, marks)) throw keys.dependOnRounding("some values");
+        if (Collections.disjoint(IndexKeys.ofUntried(keys.ownMixture), marks)) return;
+        if (keys.checkOfOwnMixture.isDone()) return;
+        String own = IN_USE + String.join(AND, keys.ownMixture);
+        if (!marks.contains(own)) announce(entries.map().schema, caller, own);
+        try {
+            entries.toTheEnd(keys.checkOfOwnMixture);
+        } catch (DeclarationException isMissing) {
             throw keys.dependOnRounding("some values");
+        }
+    }
+
+    /** Not in the caller's transaction, since the check may begin only once this has been committed. */
+    private void announce(Schema schema, Context caller, String mixture) {
+        try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
+            scope.update(tx -> heap.await(mark(tx, Set.of(mixture))));
+        } catch (BadArgumentException isABackup) {
+            // That is how an open backup refuses every write, so it has no writers to tell.
+        }
     }
 }
