@@ -17,7 +17,13 @@ The rest of what stays open takes two programs that run at once, with functions 
 
 No search that leaves an entry unread can close this. A function is known only by calling it, and the writer has never called the searcher's, so any entry that the searcher has not tried may have the key. Writers keep no list of their changes, so to find those entries is to read the whole map.
 For 300,000 entries that took 3.8 to 10 s on a crowded machine. At each search, no transaction on such a map would end by its deadline.
-A fingerprint of the bytecode changes with the compiler, misses a change in a method that the function calls, and can't be had for `Index.ofEach`. What is left to try is a log of each index's changes, which searchers check from where they left off.
+A fingerprint of the bytecode changes with the compiler, misses a change in a method that the function calls, and can't be had for `Index.ofEach`.
+
+**No complete fix is possible** while programs whose functions have not changed go on working. Suppose that a search answers, and that its program has not called its function on some entry. Take a second program whose function differs only in giving that entry the key that is sought. All the calls that were made give both the same results, so both get the same answer, and the second's is wrong. Their code can't tell them apart either: whether two pieces of code are the same function can't be decided, and the manual lets the code differ. So before it answers, a search must have called its function on every entry, or else must throw, in both programs.
+
+But other programs can write any number of entries between two searches, or put them on a shard that is now away. The first program, which keeps every rule, would then have its searches refused. That was tried, and gave the two bugs above.
+
+The last idea was a log of each index's changes, which searchers check from where they left off. It was not built. It only finds the entries, and the argument is about the calls. Each searcher would have to keep up with all the writers together, and the last release's writers would log nothing. Guarantee 22 has always required that a function never changes.
 
 **Tests.** `ChangedIndexTest.aLambdaThatGivesOtherOrFewerOrMoreKeysIsRefused`, `oneThatOpenedAnEmptyMapIsRefusedAtItsSearch` and `aSearchGivesNoEntryThatLacksItsKey` fail without any check, and `soIsOneThatDiffersForOneEntryOfMany` with the sample.
 The case that first showed it passes on real processes. `aChangeThatOnlyALaterEntryShowsHidesNoEntry` is expected to fail.

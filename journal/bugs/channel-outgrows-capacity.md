@@ -12,6 +12,8 @@
 
 Any leased message may come back, and none may be dropped. So every rule that holds the bound must keep the room of a dead program's leases until they end. To count only timed leases would spare a dead program's plain receives, but not a program that leases a full channel's messages and sends to it before it acknowledges them. That works in the last release. Its send must either wait, and so fail, or be let in, and then the release of those leases passes the capacity. So no rule passes both the test below and `aLeaseThatNobodyEndsHoldsUpNoSend`.
 
+A wider bound, such as twice the capacity, fails in the same way for a program that leases that many. The excess is at most the number of messages that were leased at the latest send.
+
 **Tests.** `MessagesTest.messagesThatComeBackLeaveAChannelWithinItsCapacity` is expected to fail.
 
 **Cost.** None.

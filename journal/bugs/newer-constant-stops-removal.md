@@ -12,6 +12,7 @@
 
 That is still refused, with no effect, while the index is being built, or if it has more than 1,024 leaves, which is some 40,000 keys, or is too much for one commit to validate.
 To read it outside the transaction could miss a key, if the entry was removed and put back meanwhile. Putting a known constant in the newer one's place would be a guess. Either could leave a key behind, and a search would then find a removed entry.
+To read it twice is no better, since objects have no versions, and the entry can go and come back twice. To mark the entry while the index is read would need every writer to heed the mark, and the last release's do not.
 
 **Tests.** `StoredIndexKeysTest.anOlderProgramRemovesAndReplacesEntriesThatItCannotRead`, `aKeyWithANewerConstantIsOfTheWrongType`, `itRemovesThemBesideALambdasIndexToo` and `andLeavesNoneOfTheirKeysBehind` fail without the fix. `itDoesSoHoweverLargeThatIndexIs` is expected to fail.
 

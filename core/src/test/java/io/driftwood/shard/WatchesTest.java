@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Condition;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -17,6 +18,8 @@ import io.driftwood.wire.message.WakeMessage;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +138,23 @@ class WatchesTest {
         assertTrue(heldBytes() > 0);
     }
 
+    /** They don't fit, so each renewal is looked at anew. */
+    @Test
+    @KnownBug("large-watches-rerun-when-idle")
+    void theRenewalOfManyLargeWaitsWakesNobodyIfNothingHasChanged() {
+        List<Condition> seen =
+                Stream.generate(() -> imageOf(rig.allocate())).limit(1000).toList();
+        List<WatchMessage.Wait> waits = LongStream.range(0, 600)
+                .mapToObj(token -> new WatchMessage.Wait(token, seen))
+                .toList();
+        for (WatchMessage.Wait wait : waits) send(new WatchMessage(List.of(wait)));
+        for (WatchMessage.Wait wait : waits) {
+            arrive(new WatchMessage(List.of(wait)));
+            if (wait.token() % 10 == 9) rig.settle();
+        }
+        assertEquals(0, woken().size());
+    }
+
     private static Writer table(Writer request, int high) {
         return request.i64(ObjectLayout.header(0, 0, 1, 2)).i64(0).i32(0).i32(1).u8(high);
     }
@@ -158,10 +178,14 @@ class WatchesTest {
     }
 
     private void send(WatchMessage message) {
+        arrive(message);
+        rig.settle();
+    }
+
+    private void arrive(WatchMessage message) {
         Writer body = new Writer();
         message.write(body);
         rig.leader.fromProgram(MessageType.WATCH, 2, watcher, Reader.of(body.toArray()));
-        rig.settle();
     }
 
     private List<Long> woken() {
