@@ -20,6 +20,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverMessage;
@@ -72,6 +73,7 @@ final class FuzzRun implements ShardObserver {
     private final List<Long> calledOff = new ArrayList<>();
 
     private FrameKind kind = FrameKind.READ;
+    private boolean sendsBehind;
     private long cycle;
     private long arrivals;
     private @Nullable Restore restore;
@@ -88,6 +90,13 @@ final class FuzzRun implements ShardObserver {
         this.requests = new HostileRequests(random, model);
         rig.leaderObserver = this;
         rig.collects = false;
+    }
+
+    /** From now on it runs the version that has BEHIND, and sends some requests so. It sends no reads, for which the model lacks T7. */
+    FuzzRun withRequestsBehindOthers() {
+        rig.switchTo(RequestPlace.SINCE_PROTOCOL);
+        sendsBehind = true;
+        return this;
     }
 
     void run(int steps) {
@@ -117,17 +126,38 @@ final class FuzzRun implements ShardObserver {
     }
 
     private void sendFrame() {
-        kind = random.nextInt(5) > 0
+        kind = sendsBehind || random.nextInt(5) > 0
                 ? FrameKind.WRITE
                 : random.nextBoolean() ? FrameKind.READ : FrameKind.IMMUTABLE_READ;
         List<byte[]> frame = new ArrayList<>();
         for (int left = random.nextBoolean() ? 1 : random.nextInt(1, 5); left > 0; left--)
-            frame.add(requests.next(kind));
+            frame.add(sendsBehind ? perhapsBehind(frame.size()) : requests.next(kind));
         unanswered = frame;
         // So the collector decides on one state, and its records are applied just before the frame or just after it.
         slices();
         rig.submit(MessageType.valueOf(kind.name()), frame);
         slices();
+    }
+
+    /** The model has recalls only as version 9 has them, so it leaves those out. */
+    private byte[] perhapsBehind(int earlier) {
+        byte[] request = requests.next(kind);
+        while (request.length > 0 && request[0] >= RequestKind.DELEGATE_ROOT.code()) request = requests.next(kind);
+        if (random.nextInt(earlier == 0 ? 20 : 2) > 0) return request;
+        Writer behind = new Writer().code(RequestKind.BEHIND);
+        new RequestPlace(RequestPlace.SAME_FRAME, random.nextInt(earlier + 1)).write(behind);
+        return behind.raw(request, 0, request.length).toArray();
+    }
+
+    /** @param earlier how the requests before it in its frame have ended */
+    private ShardModel.Reply expected(byte[] request, List<Outcome> earlier) {
+        Reader in = Reader.of(request);
+        if (!sendsBehind || !in.hasMore() || in.u8() != RequestKind.BEHIND.code()) return model.run(request, kind);
+        int index = RequestPlace.read(in).index();
+        Outcome ahead = index < earlier.size() ? earlier.get(index) : Outcome.BUSY;
+        counts.merge("BEHIND " + ahead, 1L, Long::sum);
+        if (ahead == Outcome.OK) return model.run(Arrays.copyOfRange(request, in.position(), request.length), kind);
+        return new ShardModel.Reply(ahead == Outcome.CHANNEL_FULL ? ahead : Outcome.BUSY, new Writer());
     }
 
     private void slices() {
@@ -138,12 +168,14 @@ final class FuzzRun implements ShardObserver {
         if (unanswered.isEmpty() || rig.program.frames.isEmpty()) return;
         Reader reply = rig.nextReply();
         model.workBytes = 0;
+        List<Outcome> outcomes = new ArrayList<>();
         for (byte[] request : unanswered) {
             Outcome outcome = Outcome.read(reply);
             byte[] body = reply.bytes();
             count(outcome);
+            outcomes.add(outcome);
             if (outcome == Outcome.BUSY && model.workBytes > 128 << 10) continue;
-            ShardModel.Reply expected = model.run(request, kind);
+            ShardModel.Reply expected = expected(request, outcomes.subList(0, outcomes.size() - 1));
             String words = IN_WORDS.contains(outcome) && body.length > 0
                     ? Reader.of(body).string()
                     : "";

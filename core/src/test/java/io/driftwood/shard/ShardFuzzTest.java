@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,18 +21,32 @@ class ShardFuzzTest {
     private static final int FIRST_SEED = Integer.getInteger("fuzz.firstSeed", 0);
     private static final int SEEDS = Integer.getInteger("fuzz.seeds", 400);
 
-    @Test
-    @Slow
-    void aShardDoesWhatItsModelDoes() {
+    private static Map<String, Long> runSeeds(UnaryOperator<FuzzRun> setUp) {
         Map<String, Long> counts = new TreeMap<>();
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
             try {
-                new FuzzRun(seed, counts).run(400);
+                setUp.apply(new FuzzRun(seed, counts)).run(400);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
             }
         }
         if (System.getProperty("fuzz.seeds") != null) System.out.println(counts);
+        return counts;
+    }
+
+    @Test
+    @Slow
+    void aRequestThatIsBehindAnotherRunsOnlyIfThatHas() {
+        Map<String, Long> counts = runSeeds(FuzzRun::withRequestsBehindOthers);
+        if (SEEDS < 100) return;
+        for (Outcome ahead : List.of(Outcome.OK, Outcome.CHANNEL_FULL, Outcome.BUSY, Outcome.CONFLICT))
+            assertTrue(counts.containsKey("BEHIND " + ahead), "never behind " + ahead);
+    }
+
+    @Test
+    @Slow
+    void aShardDoesWhatItsModelDoes() {
+        Map<String, Long> counts = runSeeds(UnaryOperator.identity());
         if (SEEDS < 100) return;
         // No run is long enough to fill an outbox.
         for (Outcome outcome : EnumSet.complementOf(EnumSet.of(Outcome.OUTBOX_FULL)))
@@ -40,7 +55,7 @@ class ShardFuzzTest {
             assertTrue(counts.containsKey(op.name()), "never " + op);
             assertTrue(op == Op.MIGRATE || counts.containsKey("undone " + op), "never undone: " + op);
         }
-        // Its shards run version 9, which lacks that one. BehindTest has it.
+        // Its shards run version 9, which lacks that one. The test above has it.
         for (RequestKind kind : EnumSet.complementOf(EnumSet.of(RequestKind.BEHIND)))
             assertTrue(counts.containsKey(kind.name()), "never " + kind);
         for (Op op : Op.values()) {
