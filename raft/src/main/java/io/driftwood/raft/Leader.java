@@ -153,6 +153,13 @@ final class Leader implements Role {
                 && followers.stream().allMatch(progress -> !progress.isVoter() || progress.matchIndex() >= firstIndex);
     }
 
+    /** Whether nothing has been committed for an election timeout, and this voter lacks the next entry. */
+    boolean isHeldUpBy(Progress voter) {
+        return log.commitIndex() < log.lastIndex()
+                && voter.matchIndex() <= log.commitIndex()
+                && context.clock().silenceNs(waitingSinceNs) >= settings.electionNs();
+    }
+
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
         int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;

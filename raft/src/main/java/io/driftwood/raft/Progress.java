@@ -183,6 +183,10 @@ final class Progress {
         return context.clock().silenceNs(heardNs);
     }
 
+    boolean hasAnsweredSince(long sinceNs) {
+        return heardNs > sinceNs;
+    }
+
     boolean isAnswering() {
         return successor == null && silenceNs() < 2 * settings.electionNs();
     }

@@ -32,6 +32,9 @@ final class Reconfigurer {
     private long unsteadyNs;
     private long transferredNs;
 
+    /** When this leader last changed the configuration, or was elected. */
+    private long changedNs;
+
     /** The preferred member, if it has been too slow to hand over to, and how often. */
     private @Nullable Progress passedOver;
 
@@ -43,6 +46,7 @@ final class Reconfigurer {
         context = member.context();
         log = member.log();
         unsteadyNs = context.nowNs();
+        changedNs = context.nowNs();
         recentIndex = log.commitIndex();
         tickIndex = recentIndex;
     }
@@ -116,6 +120,7 @@ final class Reconfigurer {
         List<Integer> placed = placed();
         Configuration next = context.storage().hasRoom() ? nextConfiguration(leader, placed) : null;
         if (next != null) {
+            changedNs = context.nowNs();
             leader.change(next);
             return;
         }
@@ -212,7 +217,25 @@ final class Reconfigurer {
                         progress.isVoter() && !placed.contains(progress.to().node()))
                 .max(Comparator.comparingLong(Progress::silenceNs))
                 .orElse(null);
-        return leaving != null && canDoWithout(leader, leaving) ? leaving : null;
+        return leaving != null && canDoWithout(leader, leaving) && !isStillNeeded(leader, leaving) ? leaving : null;
+    }
+
+    /**
+     * R10. Until a voter's removal is committed, a recovery counts it with the silent. So if the rest are no majority
+     * without it, and one of them stops just then, the group waits for a silent node. A sound voter therefore stays until
+     * that node answers or is suspended (R9). One that fails goes at once, before the leader would have to step down.
+     */
+    private boolean isStillNeeded(Leader leader, Progress leaving) {
+        return canLead(leaving)
+                && !leader.isHeldUpBy(leaving)
+                && votersWithout(leader, leaving, this::isPresent)
+                        < log.configuration().majority();
+    }
+
+    /** A move can take less time than it takes to notice a silence. */
+    private boolean isPresent(Progress voter) {
+        return voter.hasAnsweredSince(changedNs)
+                && voter.silenceNs() < context.settings().electionNs();
     }
 
     private boolean canDoWithout(Leader leader, Progress leaving) {
@@ -220,10 +243,17 @@ final class Reconfigurer {
     }
 
     private boolean isMajorityWithout(Leader leader, Progress leaving, Predicate<Progress> counts) {
-        long staying = leader.followers().stream()
+        return votersWithout(leader, leaving, counts)
+                > (log.configuration().voters().size() - 1) / 2;
+    }
+
+    /** The leader is one of them. One that has said farewell is not, since it will acknowledge nothing more. */
+    private long votersWithout(Leader leader, Progress leaving, Predicate<Progress> counts) {
+        long others = leader.followers().stream()
                 .filter(progress -> progress != leaving && progress.isVoter() && counts.test(progress))
+                .filter(progress -> !member.vouching().hasEnded(progress.to()))
                 .count();
-        return 1 + staying > (log.configuration().voters().size() - 1) / 2;
+        return 1 + others;
     }
 
     /** Whom to transfer the leadership to, if anyone. A leader never removes itself: its transferee does that. */

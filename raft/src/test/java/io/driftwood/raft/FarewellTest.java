@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
@@ -102,7 +103,6 @@ class FarewellTest {
     }
 
     @Test
-    @KnownBug("restart-in-a-move-beside-zone")
     void aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode() {
         for (int seed = 1; seed <= 15; seed++) {
             Cluster cluster = new Cluster(seed, 4, 3, ReplicationSettings.SMALL);
@@ -128,7 +128,6 @@ class FarewellTest {
     }
 
     @Test
-    @KnownBug("restart-as-a-move-ends")
     void orWhileItSyncsTheOldVotersRemoval() {
         assertGoesOnAfterARestartAsAMoveEnds(1);
     }
@@ -142,6 +141,9 @@ class FarewellTest {
         cluster.run(1000);
         cluster.node(4).diskDelayNs = 5_000_000;
         cluster.place(0, 1, 4, 3);
+        // R9. The directory does this when the grace period is over.
+        var suspending = new GroupPlacement(List.of(1, 4, 3), 0, 0, List.of(), List.of(3), List.of());
+        cluster.after(29_000_000_000L, () -> cluster.place(suspending));
         cluster.await("removal", () -> {
             var voters = requireNonNull(cluster.node(4).status()).voters();
             return voters.contains(4) && !voters.contains(2);

@@ -343,6 +343,7 @@ class ReplicationTest {
         cluster.run(500);
         MemoryDisk old = cluster.node(1).copyOfDisk();
         cluster.isolate(2);
+        cluster.node(3).deliver(Replication::transferLeaderships); // Otherwise it would stay while node 2 is silent.
         cluster.place(0, 1, 2, 4);
         cluster.await("deletion", () -> cluster.node(3).status() == null);
         cluster.run(500);
