@@ -21,6 +21,13 @@ final class ElectionTimer {
     private final long electionNs;
     private @Nullable Identity leader;
     private long heardNs;
+
+    /** Unlike {@link #leader}, it is kept when this member gives up. */
+    private @Nullable Identity lastHeard;
+
+    /** When that leader was heard again, after an election timeout in which it was not. */
+    private long resumedNs;
+
     private @Nullable Identity broken;
     private long brokenNs;
     private long campaignAtNs;
@@ -43,6 +50,8 @@ final class ElectionTimer {
     }
 
     void heard(Identity from) {
+        if (from.equals(lastHeard) && isOverdue()) resumedNs = context.nowNs();
+        lastHeard = from;
         leader = from;
         candidateNode = 0;
         // The last frames of a process that has died may come after the news of it, and win it only a moment.
@@ -56,6 +65,18 @@ final class ElectionTimer {
     /** Whether it would vote for another. That comes before it would campaign itself, so the first to do so can win. */
     boolean doubtsLeader() {
         return leader == null || context.clock().silenceNs(heardNs) > electionNs * 2 / 3;
+    }
+
+    /**
+     * Whether what comes from the leader now may have waited out a pause, of this node or of the link. That lasts for half
+     * as long as a leader repeats a hand-over, so one that is fresh still gets through.
+     */
+    boolean mayBeHearingBacklog() {
+        return isOverdue() || context.nowNs() - resumedNs < electionNs / 2;
+    }
+
+    private boolean isOverdue() {
+        return context.nowNs() - heardNs > electionNs;
     }
 
     /** The connection to the leader has broken, which usually means that its process has died. */

@@ -95,7 +95,9 @@ final class RaftPeer implements Consensus.Output {
             case VOTE -> receiveBallot(header, VoteMessage.read(in));
             case VOTE_REPLY -> receiveBallot(header, VoteReplyMessage.read(in));
             case TIMEOUT_NOW -> {
-                if (member.isVoter() && member.isWillingToLead()) receiveBallot(header, TimeoutNowMessage.read(in));
+                // R11. The leader may have stopped since, and a term that is raised in vain voids the pledges.
+                if (member.isVoter() && member.isWillingToLead() && !timer.mayBeHearingBacklog())
+                    receiveBallot(header, TimeoutNowMessage.read(in));
             }
             // An answer to a leader that this member is not, or no longer is. Only its term matters.
             default -> {

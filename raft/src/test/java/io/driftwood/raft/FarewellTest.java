@@ -278,7 +278,6 @@ class FarewellTest {
     }
 
     @Test
-    @KnownBug("late-hand-over-voids-pledges")
     void pledgesOutlastAHandOverThatArrivesTooLate() {
         Cluster cluster = group(1, 3);
         cluster.writing = false;
@@ -290,6 +289,25 @@ class FarewellTest {
         stop(cluster, 1);
         cluster.node(2).pause(false);
         cluster.run(1000);
+        stop(cluster, 2);
+        cluster.node(1).start();
+        cluster.node(2).start();
+        cluster.run(5000);
+        assertNotNull(cluster.leader());
+    }
+
+    @Test
+    @KnownBug("late-hand-over-voids-pledges")
+    void andAnElectionThatIsCutShort() {
+        Cluster cluster = group(1, 3);
+        cluster.writing = false;
+        leaveOut(cluster, 3);
+        cluster.run(1000);
+        cluster.cuts.add(List.of(2, 1));
+        cluster.node(1).deliver(Replication::transferLeaderships);
+        cluster.run(200);
+        stop(cluster, 1);
+        leaveOut(cluster, 3);
         stop(cluster, 2);
         cluster.node(1).start();
         cluster.node(2).start();

@@ -57,6 +57,19 @@ class HandOverTest {
         assertTrue(sent < 10_000, sent + " bytes");
     }
 
+    @Test
+    void aVoterThatHasJustWokenTakesAFreshHandOverAtTheFirstTry() {
+        cluster.await("node 1 to lead", () -> cluster.leader() == cluster.node(1));
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(2).pause(true);
+        cluster.run(2000);
+        cluster.node(2).pause(false);
+        cluster.run(5);
+        cluster.node(1).deliver(Replication::transferLeaderships);
+        assertTrue(cluster.runUntil(300, () -> cluster.leader() == cluster.node(2)) >= 0);
+    }
+
     /** Returns the leader of a quiet group, whose preferred node has a slow disk. */
     private TestNode passOverTheFirst() {
         cluster.place(0, 1, 2, 3);
