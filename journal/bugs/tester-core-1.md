@@ -34,6 +34,7 @@ So it must wait in the first too. Each of these rules was tried against the pair
 | five voters | Sound, and so a directory of five goes on by itself. For shards it is two more copies of every object. |
 
 **Tests.** `ForgetfulWitnessTest.anOldDiskAndALostOneDoNotGoOnThoughEveryNodeAnswers` is the second history. `ReplicationTest.afterAPowerCutWithOneEmptyDiskItGoesOnByItself` and `BootstrapTest.andNeedNoOperatorForTheLostDisk` (29 of its 150 seeds) are the known bug.
+`RefilledDiskTest.aPowerCutThatTakesOneDiskAndTearsAnothersLastWriteNeedsNoSalvage` is its worse form, and is expected to fail too. A torn write looks like a confirmed one that was damaged, so `recover` refuses, and it takes [a salvage](../salvage.md).
 `RefilledDiskTest` and `ReplicationTest` show the word. **For as long as this is open, four checks are less strict than they were:** the other form of that `BootstrapTest`,
 `RandomFaultsTest`, the simulator and torture give the operator's word to a group that asks for it after the run has spoilt one of its disks. Their checks of data are unchanged.
 

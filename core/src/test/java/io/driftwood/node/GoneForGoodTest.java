@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -78,6 +79,30 @@ class GoneForGoodTest {
             restart(cluster, "n1");
             cluster.start("n4");
             for (var group : cluster.awaitSettled(3).shards()) assertEquals(3, group.nodes().length);
+        }
+    }
+
+    @Test
+    void aNodeThatWasAwayWhenAnotherWasLostHelpsTheLastOneOn() {
+        assertNeedsNoSalvageAfterAnAbsenceOf(TestCluster.SETTINGS.graceNs() / 2);
+    }
+
+    @Test
+    @KnownBug("last-of-directory-needs-salvage")
+    void evenIfItWasAwayForTheGracePeriod() {
+        assertNeedsNoSalvageAfterAnAbsenceOf(TestCluster.SETTINGS.graceNs() * 2);
+    }
+
+    private static void assertNeedsNoSalvageAfterAnAbsenceOf(long awayNs) {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            cluster.kill("n3");
+            cluster.run(awayNs);
+            cluster.destroy("n2");
+            cluster.start("n3");
+            cluster.run(5000 * MS);
+            RemovalPlan plan = plan(cluster, "2");
+            assertFalse(plan.needsSalvage(), plan::toString);
+            cluster.await("done", () -> plan(cluster, "2 force").steps().isEmpty());
         }
     }
 

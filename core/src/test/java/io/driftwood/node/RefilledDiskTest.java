@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
@@ -144,6 +145,29 @@ class RefilledDiskTest {
     }
 
     @Test
+    @KnownBug("tester-core-1")
+    void aPowerCutThatTakesOneDiskAndTearsAnothersLastWriteNeedsNoSalvage() {
+        tearTheNextBatchOfN2();
+        cluster.files("n3").clear();
+        TestCluster.SEEDS.forEach(cluster::start);
+        cluster.run(5000 * MS);
+        forceTheDirectory();
+        for (int shard = 1; shard <= 3; shard++) force(shard);
+        cluster.awaitSettled(3);
+    }
+
+    /** Cuts the power of every node as that batch reaches the disk, so that nobody hears that n2 has it. */
+    private void tearTheNextBatchOfN2() {
+        cluster.run(1000 * MS);
+        Map<String, byte[]> files = new TreeMap<>();
+        cluster.files("n2").forEach((name, bytes) -> files.put(name, bytes.clone()));
+        cluster.send(cluster.coordinator(), Role.OPERATOR, ask(AdminCommand.COLLECT, ""));
+        awaitClosely(() -> changedEndRecords(files) > 0);
+        TestCluster.SEEDS.forEach(cluster::kill);
+        damageWhatN2HasWrittenSince(files);
+    }
+
+    @Test
     void butThatOneDoesOnceItHasCaughtUp() {
         damageTheLastBatchOfN2();
         TestCluster.SEEDS.forEach(cluster::start);
@@ -171,6 +195,10 @@ class RefilledDiskTest {
         committed = member("n1").appliedIndex();
         cluster.kill("n1");
         cluster.kill("n2");
+        damageWhatN2HasWrittenSince(files);
+    }
+
+    private void damageWhatN2HasWrittenSince(Map<String, byte[]> files) {
         cluster.files("n2").forEach((name, bytes) -> {
             int changed = Arrays.mismatch(files.getOrDefault(name, bytes), bytes);
             if (changed >= 0) bytes[changed] ^= 1;
