@@ -12,4 +12,4 @@
 
 **Test.** `ConversionStepsTest.oldFilesThatWerePartlyDeletedAreNoticedWithoutASeal`, which failed without the fix.
 
-**Cost.** One small file. An earlier build's `undo` does not expect it, so undo with the build that converted.
+**Cost.** One small file. It has since [moved](undo-after-interrupted-rm.md).

@@ -77,14 +77,20 @@ public final class InPlaceConversion {
             for (Path data : found) directories.add(converter.lock(data));
             checkCanGoBack(top, directories, without);
             DurableFiles.delete(top.resolve(PLAN_FILE));
-            for (NodeDirectory directory : directories) {
-                boolean hasUndone = directory.undo(converter.random.nextLong() | 1);
-                converter.progress.accept(
-                        directory.path + (hasUndone ? " is as it was before." : " has nothing to undo."));
-            }
+            for (NodeDirectory directory : directories)
+                converter.progress.accept(directory.path + undo(directory, converter.random.nextLong() | 1));
         } finally {
             for (NodeDirectory directory : directories) directory.close();
         }
+    }
+
+    /** Returns what is known of the directory afterwards. */
+    private static String undo(NodeDirectory directory, long guard) throws IOException {
+        boolean mayLackSome = directory.mayLackOldFiles();
+        if (!directory.undo(guard)) return " has nothing to undo.";
+        return mayLackSome
+                ? " has its old files back, but for any that have been deleted. The converted ones are kept beside them."
+                : " is as it was before.";
     }
 
     private static void checkCanGoBack(Path top, List<NodeDirectory> directories, Set<String> without)

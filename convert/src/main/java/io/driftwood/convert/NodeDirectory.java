@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * converted/                       the same, once they are all durable
  * format-N.partial/                the old files, while they are moved there
  * format-N/                        the same, once they all have been. It stays, until the operator deletes it
- * format-N/inventory               their names and sizes, since they may have no seal
+ * inventory-of-format-N            their names and sizes, since they may have no seal. A deletion of them leaves it
  * format-M.undoing/                the new files, while the operator goes back
  * format-M.undone/                 the same, once they have all been moved. The next time it is format-M.undone.2
  * </pre>
@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeDirectory implements AutoCloseable {
     static final String GUARD = "record-unfinished-conversion.0";
 
-    private static final String INVENTORY = "inventory";
     private static final int GUARD_BYTES = 4096;
     private static final int NUMBER_AT = 32;
 
@@ -105,10 +104,17 @@ final class NodeDirectory implements AutoCloseable {
         Path kept = kept(formerFormat());
         if (Files.notExists(kept) || DirectoryFormat.versions(kept).isEmpty()) return false;
         // An earlier build's conversion has left none.
-        Path inventory = kept.resolve(INVENTORY);
+        Path inventory = inventory(formerFormat());
         if (Files.exists(inventory) && !Arrays.equals(Files.readAllBytes(inventory), inventoryOf(kept))) return false;
         Seal seal = Seal.read(kept);
         return seal == null || seal.difference(Seal.measure(kept)) == null;
+    }
+
+    /** Whether old files have been put aside, and some are gone, or nothing would show it if they were. */
+    boolean mayLackOldFiles() throws IOException {
+        int format = formerFormat();
+        if (Files.notExists(kept(format))) return false;
+        return !keepsOldFiles() || (Files.notExists(inventory(format)) && Seal.read(kept(format)) == null);
     }
 
     private static byte[] inventoryOf(Path directory) throws IOException {
@@ -151,14 +157,8 @@ final class NodeDirectory implements AutoCloseable {
         for (Path place : List.of(partial(format), kept(format))) {
             if (Files.exists(place) && !nodesFiles(place).isEmpty())
                 throw new ConversionException(place + " has the files of an earlier conversion. Move them away first");
-            if (Files.exists(place)) deleteEmptied(place);
+            DurableFiles.delete(place);
         }
-    }
-
-    private static void deleteEmptied(Path place) throws IOException {
-        DurableFiles.delete(DurableFiles.draftOf(place.resolve(INVENTORY)));
-        DurableFiles.delete(place.resolve(INVENTORY));
-        DurableFiles.delete(place);
     }
 
     /** An empty place for the new files. Whatever an earlier attempt has written may be of another plan. */
@@ -178,8 +178,8 @@ final class NodeDirectory implements AutoCloseable {
         if (Files.notExists(kept(format))) {
             DurableFiles.createDirectories(partial(format));
             for (Path file : nodesFiles(path)) move(file, partial(format).resolve(file.getFileName()));
-            DurableFiles.write(partial(format).resolve(INVENTORY), inventoryOf(partial(format)));
-            changes.accept("wrote " + partial(format).resolve(INVENTORY));
+            DurableFiles.write(inventory(format), inventoryOf(partial(format)));
+            changes.accept("wrote " + inventory(format));
             move(partial(format), kept(format));
         }
         Path converted = path.resolve("converted");
@@ -228,7 +228,9 @@ final class NodeDirectory implements AutoCloseable {
         if (hasSwitched) move(kept(format), partial(format));
         if (Files.exists(partial(format))) {
             for (Path file : nodesFiles(partial(format))) move(file, path.resolve(file.getFileName()));
-            deleteEmptied(partial(format));
+            DurableFiles.delete(DurableFiles.draftOf(inventory(format)));
+            DurableFiles.delete(inventory(format));
+            DurableFiles.delete(partial(format));
         }
         beginNewFiles();
         removeGuard();
@@ -244,6 +246,10 @@ final class NodeDirectory implements AutoCloseable {
 
     Path kept(int format) {
         return path.resolve("format-" + format);
+    }
+
+    private Path inventory(int format) {
+        return path.resolve("inventory-of-format-" + format);
     }
 
     private Path partial(int format) {

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.server.disk.Seal;
 import io.driftwood.storage.FileFormat;
-import io.driftwood.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -106,9 +105,20 @@ class NodeDirectoryTest {
     }
 
     @Test
-    @KnownBug("undo-after-interrupted-rm")
-    void deletingTheInventoryTooDoesNotMakeThemWhole(@TempDir Path data) throws IOException {
-        assertFalse(keepsOldFilesWithout(data, "checkpoint-1", "inventory"), "undo would go back with no checkpoint");
+    void norAreTheyOnceAllButTheLastHaveBeenDeleted(@TempDir Path data) throws IOException {
+        assertTrue(keepsOldFilesWithout(data));
+        try (var files = Files.list(data.resolve("format-7"))) {
+            for (Path file : files.toList()) if (!file.endsWith("record-head.0")) Files.delete(file);
+        }
+        run(data, NEVER, directory -> assertFalse(directory.keepsOldFiles(), "undo would go back with no checkpoint"));
+    }
+
+    @Test
+    void thoseThatAnEarlierBuildHasPutAsideCanGoBackButAreNotVouchedFor(@TempDir Path data) throws IOException {
+        assertTrue(keepsOldFilesWithout(data));
+        run(data, NEVER, directory -> assertFalse(directory.mayLackOldFiles()));
+        Files.delete(data.resolve("inventory-of-format-7"));
+        run(data, NEVER, directory -> assertTrue(directory.keepsOldFiles() && directory.mayLackOldFiles()));
     }
 
     private static boolean keepsOldFilesWithout(Path data, String... deleted) throws IOException {

@@ -53,7 +53,7 @@ class ConvertTest extends ClusterCase {
 
         driftwood().succeeds("convert --dir cluster", "4 shards", "Converted");
         driftwood().succeeds("convert --dir cluster", "already");
-        assertEquals(before, keptFiles(data(1).resolve("format-7")));
+        assertEquals(before, nodesFiles(data(1).resolve("format-7")));
         startAndCheck(home());
 
         // The files that are kept are no part of a later backup.
@@ -117,7 +117,7 @@ class ConvertTest extends ClusterCase {
         assertTrue(before.keySet().stream().anyMatch(file -> file.startsWith("checkpoint-")), before::toString);
         driftwood().fails("cluster up --dir cluster --memory 512m", "is in format 2", "driftwood convert");
         driftwood().succeeds("convert --dir cluster", "format 2", "Converted");
-        assertEquals(before, keptFiles(data(1).resolve("format-2")));
+        assertEquals(before, nodesFiles(data(1).resolve("format-2")));
         startAndCheck(home());
     }
 
@@ -264,12 +264,6 @@ class ConvertTest extends ClusterCase {
             for (Path file : files.filter(each -> !each.endsWith("lock") && !each.endsWith("in-use"))
                     .toList()) hashes.put(file.getFileName().toString(), Arrays.hashCode(Files.readAllBytes(file)));
         }
-        return hashes;
-    }
-
-    private static Map<String, Integer> keptFiles(Path kept) throws IOException {
-        Map<String, Integer> hashes = nodesFiles(kept);
-        assertTrue(hashes.keySet().remove("inventory"));
         return hashes;
     }
 }
