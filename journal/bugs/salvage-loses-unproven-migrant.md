@@ -7,16 +7,23 @@
 **How it shows.** The object throws `LostException` after a salvage that named its birthplace, but not the shard that it is on. That takes one of these:
 
 1. The loss comes before protocol 10 has been in force for three full cycles. Protocol 9 has no room for a copy's id, and its nodes must be able to read all that is stored.
-2. Its birthplace has gone back to before it was made, and has an earlier object in its slot. That one is kept, since it may be the only way to much else there.
-3. The directory has gone back too, and no longer lists its birthplace.
+2. Its birthplace has gone back to before it was made, and its slot has an earlier object that can't move: a part of a collection or a channel, or another migrant's copy. That one is kept, since it may be the only way to much else there.
+3. No surviving node has a map that lists its birthplace, not even the one that holds the copy. So the shard was opened, used and lost before a heartbeat could spread the map. The preview says that such shards would be lost.
 
 **Cause.** A reference names a slot of the birthplace, and a slot holds one object.
 
-**What has been fixed.** Two other cases are gone.
+**What has been fixed.** Three other cases are gone.
 
 - An object that migrated before the upgrade never got its id. Each birthplace now makes a census of its forwarders (`MigrantCensus`). The forwarder that a second move leaves behind looks just the same, and would give the copy a wrong id. So the census waits for a full cycle, which frees those. A shard also takes no `SAVE` with an id until it has switched, or it would drop the id.
 - `migrate` returned at the source's commit, before the destination had proof. It now waits for that, which costs a round trip and a write. At first it waited for the source to log the answer too, and that broke `PauseTest`'s bound on a slow network, by 41 ms. A second move's `UNPIN` waits for the birthplace, which may be down, so such a move sends a `PROVE` beside it. A move that has not returned can still be lost with its source, where the object was when the call began.
+- Any earlier object used to keep its slot. Now a program's own object moves aside, as if it had migrated within its shard, and the forwarder in its slot stands for both ids (`Relinker`, `ForwarderLayout`). The collector needs no new rule, since it marks by slot and follows every reference of a forwarder. The price is that each of the two keeps the other alive. The first version let the object that had moved aside block the next id that wanted its new slot, so it now moves again. One seed of 1,700 with foundings reaches this.
 
-**What is left to try.** For the second, a table of displaced ids beside the slots, which every lookup and the mark would have to consult. For the third, a founding that adds an empty shard for each birthplace that a copy names.
+**What was rejected, from reading.**
 
-**Test.** `RelinkingTest.aShardThatHasGoneBackRelinksAnIdWhoseSlotHasAnEarlierObject` is expected to fail. The fixes have tests beside it, and every seed of the simulator ends by checking that each copy has its id.
+- To move every kind of object aside. Programs do not follow a forwarder to a collection's part, and a channel's cells are found by slot. A migrant's copy would leave a chain that no later move could shorten (T4).
+- To give the slot to the later id in every case. That keeps the promise to the letter, with less code. But the earlier object may be the old top of the map that leads to the whole heap, which would then be freed to save one object.
+- A table of displaced ids beside the slots. Every path by which the two collectors turn a reference into a slot would have to consult it, and one that forgot would free a live object. To pin its entries instead would keep all that they lead to for ever.
+
+The first case can't be fixed: the copy and the forwarder that was lost were the only records of the move. For the third, a founding could add an empty shard for each birthplace that a copy names, but its plan is drawn before any heap is read.
+
+**Test.** `RelinkingTest.aPartOfACollectionMakesWayToo` is expected to fail. The fixes have tests beside it, and every seed of the simulator ends by checking that each copy has its id.

@@ -5,6 +5,7 @@ import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Component;
 import io.driftwood.client.typed.Declaration;
+import io.driftwood.wire.ObjectLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -12,10 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The names that programs have given to types and their fields. Where there are none, numbers are shown. */
 public final class Types {
-    /** Numbers below this are for untyped objects. */
-    private static final int FIRST_RESERVED = 0xF000;
-
-    /** The first of the others, in order. */
+    /** The first reserved types, in order. */
     private static final List<String> COLLECTIONS = List.of(
             "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap node", "HeapMap index node", "List");
 
@@ -50,13 +48,13 @@ public final class Types {
 
     /** Null for any other type. */
     static @Nullable String partOfCollection(int type) {
-        return type >= FIRST_RESERVED && type < FIRST_RESERVED + COLLECTIONS.size()
-                ? COLLECTIONS.get(type - FIRST_RESERVED)
+        return type >= ObjectLayout.FIRST_RESERVED_TYPE && type < ObjectLayout.FIRST_RESERVED_TYPE + COLLECTIONS.size()
+                ? COLLECTIONS.get(type - ObjectLayout.FIRST_RESERVED_TYPE)
                 : null;
     }
 
     private @Nullable Declaration declaration(int type) {
-        if (type < FIRST_RESERVED) return null;
+        if (type < ObjectLayout.FIRST_RESERVED_TYPE) return null;
         String part = partOfCollection(type);
         if (part != null) return new Declaration(part, List.of());
         if (declared == null) declared = source.get();

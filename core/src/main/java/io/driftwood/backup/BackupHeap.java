@@ -8,11 +8,13 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Milestone;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -37,6 +39,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /**
  * A backup's shards in memory, which programs can read as if they were a cluster of one node. They are ordinary shards, so they finish
@@ -145,6 +148,7 @@ public final class BackupHeap implements Actor {
      */
     public void trace(long[] roots, ObjLongConsumer<byte[]> found) {
         Map<Integer, BitSet> seen = new HashMap<>();
+        LongHashSet forwarders = new LongHashSet();
         LongArrayList stack = new LongArrayList();
         for (long root : roots) stack.pushLong(root);
         Writer image = new Writer();
@@ -153,11 +157,15 @@ public final class BackupHeap implements Actor {
             Shard shard = shards.get(Refs.shard(ref));
             if (shard == null || !shard.contains(ref)) continue; // It is null, or was lost in a salvage.
             BitSet slots = seen.computeIfAbsent(Refs.shard(ref), _ -> new BitSet());
-            if (slots.get(Refs.slot(ref))) continue;
-            slots.set(Refs.slot(ref));
+            if (slots.get(Refs.slot(ref)) || forwarders.contains(ref)) continue;
             shard.copyImage(ref, image.truncate(0));
+            long header = Bytes.i64(image.array(), 0);
+            // T7: forwarders can share a slot.
+            if (ObjectLayout.type(header) == ObjectLayout.FORWARDER) forwarders.add(ref);
+            else slots.set(Refs.slot(ref));
             found.accept(image.toArray(), ref);
-            for (long edge : shard.edges(ref)) stack.pushLong(edge);
+            for (int field = 0; field < ObjectLayout.refs(header); field++)
+                stack.pushLong(Bytes.i64(image.array(), ObjectLayout.refOffset(field)));
         }
     }
 

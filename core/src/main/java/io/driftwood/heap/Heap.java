@@ -61,7 +61,9 @@ public final class Heap {
 
     public boolean contains(long ref) {
         int slot = Refs.slot(ref);
-        return isLocal(ref) && slot < slots.end() && cells.generationIfLive(slot) == Refs.generation(ref);
+        if (!isLocal(ref) || slot >= slots.end()) return false;
+        return cells.generationIfLive(slot) == Refs.generation(ref)
+                || (Refs.era(ref) < era() && ForwarderLayout.fieldOf(this, ref) > 0);
     }
 
     /** Whether the reference is this shard's, is from an earlier era, and names no object. A live object may hold such a one. */

@@ -1,10 +1,11 @@
 package io.driftwood.shard;
 
 import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.stream.LongStream;
 
 /** T4: what a shard keeps in place of the objects that have migrated from it. */
 final class Forwarders {
@@ -21,15 +22,12 @@ final class Forwarders {
 
     /** Null unless the reference names a forwarder. */
     long targetOf(long ref) {
-        boolean isForwarder = heap.contains(ref) && heap.type(Refs.slot(ref)) == ObjectLayout.FORWARDER;
-        return isForwarder ? heap.getRef(Refs.slot(ref), 0) : Refs.NULL;
+        return ForwarderLayout.targetOf(heap, ref);
     }
 
     /** Turns an object into a forwarder. */
     void forward(int slot, long copy) {
-        Writer image = new Writer()
-                .i64(ObjectLayout.header(ObjectLayout.FORWARDER, 1, 0, 0))
-                .i64(copy);
+        Writer image = ForwarderLayout.write(copy, new Writer());
         // G1. The copy may have been allocated since TRACE, and then only the barrier leads the mark to the body's
         // targets.
         collector.edges().replace(slot, image.array(), 0, image.length());
@@ -38,38 +36,14 @@ final class Forwarders {
 
     /** A compare-and-set, so that a late repeat cannot undo a later move's shortening. */
     void shorten(long home, long from, long to) {
-        if (from != Refs.NULL && targetOf(home) == from) collector.edges().setRef(Refs.slot(home), 0, to);
+        if (from != Refs.NULL && targetOf(home) == from)
+            collector.edges().setRef(Refs.slot(home), ForwarderLayout.fieldOf(heap, home), to);
     }
 
-    /**
-     * T7. In a founding, makes an id lead to a copy whose move was committed.
-     *
-     * @param isLatest whether the copy's shard has lost nothing, so that the object can't have moved on from there
-     * @param hasLost whether this shard may have lost writes. If not, an id that it lacks is garbage
-     * @param isEmptied whether it has lost everything
-     */
-    void relink(long id, long copy, boolean isLatest, boolean hasLost, boolean isEmptied) {
-        int slot = Refs.slot(id);
-        if (targetOf(id) != Refs.NULL) {
-            if (isLatest) shorten(id, targetOf(id), copy);
-        } else if (hasLost && heap.contains(id)) {
-            // This state is from before the object left.
-            if (heap.type(slot) <= ObjectLayout.MAX_USER_TYPE || heap.isBlank(id)) forward(slot, copy);
-        } else if (hasLost && heap.isLost(id) && vacate(id, isEmptied)) {
-            heap.adoption().reinstate(id);
-            forward(slot, copy);
-        }
-    }
-
-    /**
-     * An emptied shard has only what has been relinked, and of two ids with one slot the earlier had been freed. Any other shard
-     * keeps its object, which may be the only way to much else in the state that it has gone back to.
-     */
-    private boolean vacate(long id, boolean isEmptied) {
-        int slot = Refs.slot(id);
-        if (!heap.live().get(slot)) return true;
-        if (!isEmptied || Refs.generation(heap.refAt(slot)) > Refs.generation(id)) return false;
-        collector.edges().free(slot);
-        return true;
+    /** A forwarder's target, and then any other ids that share its slot, and so live as long as it does. */
+    long[] edges(long id) {
+        LongStream others =
+                LongStream.of(ForwarderLayout.idsAt(heap, Refs.slot(id))).filter(other -> other != id);
+        return LongStream.concat(LongStream.of(targetOf(id)), others).toArray();
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
@@ -139,13 +140,17 @@ final class FoundingScan {
             if (followsEdges && field < ObjectLayout.refs(heap.header(slot))) {
                 long target = heap.getRef(slot, field);
                 if (target != Refs.NULL && !heap.contains(target))
-                    check(new Referrer(target, Referrer.Kind.OBJECT, heap.refAt(slot), field, type, ""));
+                    check(new Referrer(target, Referrer.Kind.OBJECT, holder(type), field, type, ""));
                 field++;
                 return;
             }
         }
         slot++;
         field = 0;
+    }
+
+    private long holder(int type) {
+        return type == ObjectLayout.FORWARDER ? ForwarderLayout.idsAt(heap, slot)[field] : heap.refAt(slot);
     }
 
     private void noteObject(int type) {

@@ -110,9 +110,9 @@ final class FoundingState {
         RelinkMessage found = RelinkMessage.read(record);
         // Once the step is over, the object may move on, or be freed.
         if (found.step() != step) return;
+        Relinker relinker = new Relinker(state);
         for (int i = 0; i < found.ids().length; i++)
-            state.forwarders.relink(
-                    found.ids()[i], found.copies()[i], phase == FoundingPhase.RELINK, hasLost, isEmptied);
+            relinker.relink(found.ids()[i], found.copies()[i], phase == FoundingPhase.RELINK, hasLost, isEmptied);
     }
 
     /** Takes the body of a {@link RecordKind#DISOWN} record. A later founding would otherwise take these for the latest copies. */
@@ -125,7 +125,7 @@ final class FoundingState {
     void prune(Reader record, ShardState state) {
         for (long ref : record.longs()) {
             if (phase != FoundingPhase.PRUNE || !state.heap.contains(ref)) continue;
-            state.collector.edges().free(Refs.slot(ref));
+            new Relinker(state).prune(ref);
             pruned++;
         }
     }

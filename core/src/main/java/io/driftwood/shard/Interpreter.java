@@ -385,7 +385,7 @@ final class Interpreter {
         Writer out = results.plain();
         if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);
         else if (heap.type(slot) == ObjectLayout.FORWARDER)
-            out.code(Presence.FORWARDED).i64(heap.getRef(slot, 0));
+            out.code(Presence.FORWARDED).i64(state.forwarders.targetOf(ref));
         else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);
     }
 

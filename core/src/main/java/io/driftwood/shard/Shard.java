@@ -6,6 +6,7 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.raft.Group;
@@ -388,13 +389,15 @@ public final class Shard implements StateMachine {
         Bitmap live = state.heap.live();
         int end = state.heap.slotCount();
         return IntStream.iterate(live.next(0, end), slot -> slot < end, slot -> live.next(slot + 1, end))
-                .mapToLong(state.heap::refAt)
+                .boxed()
+                .flatMapToLong(slot -> LongStream.of(ForwarderLayout.idsAt(state.heap, slot)))
                 .toArray();
     }
 
-    /** The object's reference fields, nulls included. None if it is not here. */
+    /** The object's reference fields, nulls included. None if it is not here. A forwarder keeps its slot's other ids too. */
     public long[] edges(long ref) {
         if (!contains(ref)) return new long[0];
+        if (state.forwarders.targetOf(ref) != Refs.NULL) return state.forwarders.edges(ref);
         long[] edges = new long[ObjectLayout.refs(state.heap.header(Refs.slot(ref)))];
         Arrays.setAll(edges, field -> state.heap.getRef(Refs.slot(ref), field));
         return edges;
@@ -402,7 +405,9 @@ public final class Shard implements StateMachine {
 
     /** The shard must contain it. */
     public void copyImage(long ref, Writer out) {
-        state.heap.copyImage(Refs.slot(ref), out);
+        long target = state.forwarders.targetOf(ref);
+        if (target == Refs.NULL) state.heap.copyImage(Refs.slot(ref), out);
+        else ForwarderLayout.write(target, out);
     }
 
     public long root(String name) {

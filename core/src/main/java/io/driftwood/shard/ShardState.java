@@ -7,6 +7,7 @@ import io.driftwood.gc.GcContext;
 import io.driftwood.gc.RootProvider;
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.ChunkedBuffer;
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.ChannelQueues;
 import io.driftwood.shard.access.ClaimTable;
@@ -190,7 +191,8 @@ final class ShardState implements RootProvider {
         // To make a reference is to touch the object.
         if (observer == ShardObserver.NONE) return;
         for (; bits != 0; bits &= bits - 1)
-            observer.freeing(heap.refAt(64 * word + Long.numberOfTrailingZeros(bits)), locally);
+            for (long id : ForwarderLayout.idsAt(heap, 64 * word + Long.numberOfTrailingZeros(bits)))
+                observer.freeing(id, locally);
     }
 
     /** Everything but the heap's slots and the recorded replies. */

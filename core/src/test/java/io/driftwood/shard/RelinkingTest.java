@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.Ancestry;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Forwardings;
 import io.driftwood.wire.FoundingPhase;
@@ -182,13 +183,84 @@ class RelinkingTest {
     }
 
     @Test
-    @KnownBug("salvage-loses-unproven-migrant")
     void aShardThatHasGoneBackRelinksAnIdWhoseSlotHasAnEarlierObject() {
         upgrade();
+        long earlier = rig.allocate(remote(9));
+        goBack();
+        assertTrue(relinks(earlier + 2, remote(2)) && relinks(earlier + 1, remote(1)));
+        rig.restartFollower();
+        assertArrayEquals(new long[] {remote(9)}, rig.follower.edges(targetOf(earlier)));
+        assertEquals(remote(1), targetOf(earlier + 1));
+        assertEquals(remote(2), targetOf(earlier + 2));
+        assertFalse(rig.follower.contains(earlier + 3));
+    }
+
+    @Test
+    void anObjectThatHasMadeWayDoesSoAgainIfItsNewSlotIsWanted() {
+        upgrade();
+        long earlier = rig.allocate(remote(9));
+        goBack();
+        assertTrue(relinks(earlier + 1, remote(1)));
+        long second = Refs.of(Rig.SHARD, Refs.slot(targetOf(earlier)), Refs.generation(earlier));
+        assertTrue(relinks(second, remote(2)));
+        assertArrayEquals(new long[] {remote(2)}, rig.follower.edges(second));
+        assertArrayEquals(new long[] {remote(9)}, rig.follower.edges(targetOf(earlier)));
+    }
+
+    @Test
+    void anIdThatSharesASlotMovesOnByItselfAndKeepsTheSlotUntilItIsGarbage() {
+        upgrade();
         long earlier = rig.allocate();
-        salvage(THIS, NONE);
-        offers(FoundingPhase.RELINK);
-        assertTrue(relinks(earlier + 1, remote(2)) && rig.follower.contains(earlier));
+        long holder = rig.allocate(Refs.NULL);
+        rig.setRoot(holder);
+        goBack();
+        assertTrue(relinks(earlier + 1, remote(1)));
+        long body = targetOf(earlier);
+        send(new StepMessage(++step, FoundingPhase.SURVEY));
+        changeMap(map -> map.withAncestry(new Ancestry(1, 0, 0, false, THIS, NONE)));
+
+        Writer shorten = new Writer();
+        new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.SHORTEN, 0).write(shorten);
+        rig.fromOtherShard(
+                MessageType.MOVE, shorten.i64(earlier + 1).i64(remote(1)).i64(remote(2)));
+        rig.startAnotherProgram();
+        rig.setRef(holder, 0, earlier + 1);
+        censusAfterCycle(1);
+        assertEquals(remote(2), targetOf(earlier + 1));
+        assertEquals(body, targetOf(earlier));
+
+        rig.setRef(holder, 0, Refs.NULL);
+        censusAfterCycle(2);
+        assertArrayEquals(new long[] {holder}, rig.follower.objects());
+    }
+
+    @Test
+    void ofTwoIdsInASlotOnlyThatWhoseCopyIsLostIsPruned() {
+        upgrade();
+        long first = rig.allocate();
+        long second = rig.allocate();
+        goBack();
+        assertTrue(relinks(first, remote(1)) && relinks(first + 1, remote(2)));
+        assertTrue(relinks(second, remote(3)) && relinks(second + 1, remote(4)));
+        send(new StepMessage(++step, FoundingPhase.PRUNE));
+        send(new StepMessage(step, FoundingPhase.PRUNE));
+        long token = ProbeMessage.read(sent(MessageType.PROBE).getFirst()).token();
+        send(new ProbeAckMessage(Rig.OTHER_SHARD, token, new long[] {remote(1), remote(4)}));
+        assertArrayEquals(new long[] {first + 1, second}, rig.follower.objects());
+        assertEquals(remote(2), targetOf(first + 1));
+        assertEquals(remote(3), targetOf(second));
+    }
+
+    @Test
+    @KnownBug("salvage-loses-unproven-migrant")
+    void aPartOfACollectionMakesWayToo() {
+        upgrade();
+        long part = rig.results(new Writer()
+                        .code(Op.ALLOCATE)
+                        .i64(ObjectLayout.header(ObjectLayout.FIRST_RESERVED_TYPE, 0, 0, 0)))
+                .i64();
+        goBack();
+        assertTrue(relinks(part + 1, remote(2)) && rig.follower.contains(part));
     }
 
     @Test
@@ -212,7 +284,8 @@ class RelinkingTest {
         salvage(THIS, NONE);
         offers(FoundingPhase.RELINK);
         assertTrue(relinks(moved, remote(1)));
-        assertFalse(relinks(other + 1, remote(2)));
+        assertFalse(relinks(other - 1, remote(2)), "an id from before the slot's object had been freed");
+        assertArrayEquals(new long[0], rig.follower.edges(other));
         assertTrue(rig.follower.contains(other));
         offers(FoundingPhase.RELINK_OLDER);
         assertFalse(relinks(moved, remote(3)), "a shard that has lost writes may have a copy that had moved on");
@@ -246,6 +319,18 @@ class RelinkingTest {
         changeMap(map -> map.withAncestry(new Ancestry(map.ancestry().era() + 1, 0, 0, true, older, emptied)));
         offers(FoundingPhase.DROP);
         offers(FoundingPhase.SETTLE);
+    }
+
+    private void goBack() {
+        salvage(THIS, NONE);
+        offers(FoundingPhase.RELINK);
+    }
+
+    private long targetOf(long id) {
+        Writer image = new Writer();
+        rig.follower.copyImage(id, image);
+        assertEquals(ObjectLayout.header(ObjectLayout.FORWARDER, 1, 0, 0), Bytes.i64(image.array(), 0));
+        return Bytes.i64(image.array(), ObjectLayout.refOffset(0));
     }
 
     /** Returns the copy of the object whose slot is the move's number. */

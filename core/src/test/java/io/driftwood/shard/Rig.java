@@ -55,6 +55,7 @@ final class Rig implements AutoCloseable {
     private boolean isLeaderApplying;
     private long number;
     private long lastWrite;
+    private int programId = 1;
     private long updates;
     final ShardContext context;
     Shard leader;
@@ -157,6 +158,13 @@ final class Rig implements AutoCloseable {
         leader.startLeading();
     }
 
+    /** For when the last one has been fenced. */
+    void startAnotherProgram() {
+        programId++;
+        number = 0;
+        lastWrite = 0;
+    }
+
     /** Sends one request in a new WRITE frame, and returns the reply from its outcome on. */
     Reader write(Writer request) {
         submit(MessageType.WRITE, List.of(request.toArray()));
@@ -165,7 +173,7 @@ final class Rig implements AutoCloseable {
     }
 
     Reader send(MessageType type, Writer frame) {
-        leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
+        leader.fromProgram(type, programId, program, Reader.of(frame.toArray()));
         settle();
         return nextReply();
     }
@@ -178,7 +186,7 @@ final class Rig implements AutoCloseable {
             lastWrite = number;
         }
         requests.forEach(frame::bytes);
-        leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
+        leader.fromProgram(type, programId, program, Reader.of(frame.toArray()));
     }
 
     void fromOtherShard(MessageType type, Writer body) {

@@ -28,6 +28,9 @@ public final class ObjectLayout {
     /** Programs choose types from 0 to this. The rest are the runtime's, and only it writes their fields. */
     public static final int MAX_USER_TYPE = 0xFFEF;
 
+    /** The types from here to {@link #FIRST_DECLARED_TYPE} are the parts of collections and of the registry of types. */
+    public static final int FIRST_RESERVED_TYPE = 0xF000;
+
     /** The types from here to {@link #MAX_USER_TYPE} are those that the typed client gives to records. */
     public static final int FIRST_DECLARED_TYPE = 0xF010;
 

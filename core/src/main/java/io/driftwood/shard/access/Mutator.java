@@ -1,6 +1,7 @@
 package io.driftwood.shard.access;
 
 import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
@@ -113,7 +114,8 @@ public final class Mutator {
         checkDelivered(type);
         locks.checkReadableByKey(ref);
         if (isReadable(type)) return slot;
-        if (type == ObjectLayout.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
+        if (type == ObjectLayout.FORWARDER)
+            throw new RequestFailure(Outcome.MOVED, ref, ForwarderLayout.targetOf(heap, ref));
         throw new RequestFailure(Refs.format(ref) + " is part of a channel or a transaction");
     }
 

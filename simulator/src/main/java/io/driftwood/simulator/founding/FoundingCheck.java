@@ -123,14 +123,29 @@ final class FoundingCheck implements ShardObserver {
             if (!isKept && leadsToAnObject(given)) fail("an object that had moved was lost", Refs.format(ref));
         } else if (isKept && typeOf(image(ref)) == ObjectLayout.FORWARDER && hadMovedOn(ref)) {
             world.count("founding: an id is relinked past an older state");
+        } else if (isKept && hasMadeWay(ref)) {
+            world.count("founding: an object makes way for a later id");
+            checkUnchanged(ref, shadows.edges(ref)[0], given, findings);
         } else if (!isKept) {
             fail("a given object was lost", Refs.format(ref));
-        } else if (givenLocked.contains(ref)) {
+        } else {
+            checkUnchanged(ref, ref, given, findings);
+        }
+    }
+
+    private boolean hasMadeWay(long ref) {
+        return typeOf(image(ref)) == ObjectLayout.FORWARDER
+                && Refs.shard(shadows.edges(ref)[0]) == Refs.shard(ref)
+                && givenOrigins.values().stream().anyMatch(id -> isLaterInSlot(id, ref));
+    }
+
+    private void checkUnchanged(long ref, long body, byte[] given, Findings findings) {
+        if (givenLocked.contains(ref)) {
             boolean isListed = findings.listedDoubts().stream().anyMatch(doubt -> doubt.object() == ref);
             if (isListed) world.count("founding: a transaction in doubt");
             if (ancestry.mayHaveLostWrites(Refs.shard(ref)) && !isListed)
                 fail("a transaction in doubt is not listed", Refs.format(ref));
-        } else if (type <= ObjectLayout.MAX_USER_TYPE && !Arrays.equals(given, image(ref))) {
+        } else if (typeOf(given) <= ObjectLayout.MAX_USER_TYPE && !Arrays.equals(given, image(body))) {
             fail("a given object was changed", Refs.format(ref));
         }
     }
