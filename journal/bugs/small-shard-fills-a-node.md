@@ -1,6 +1,6 @@
 # small-shard-fills-a-node: a shard that is sent as entries can fill a node that is nearly out of disk
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** reading, as the part of [repair-fills-a-healthy-node](repair-fills-a-healthy-node.md) that its fix misses.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A node weighs only a copy. While a leader still has its whole log, which is so only for a small shard, a new member is sent that instead.
 
-**Fix.** None yet. In a trial, `Progress.rejected` sent a checkpoint to every learner with an empty log, and the test passed. But two cases of `RepairPaceTest` then failed, since they expect such a learner to be sent no copy, and it would change how most small groups are repaired. Left to try: a copy only if the state is larger than a segment.
+**Fix.** A learner with an empty log is sent a copy, which its node weighs, if the state is larger than the least slack that a node keeps: 1 MiB. A leader that has no checkpoint writes one first.
 
-**Tests.** `ShortOfRoomTest.norOneThatIsSentTheShardAsEntries`, which is expected to fail.
+A first trial sent every such learner a copy. Two cases of `RepairPaceTest` then failed, since they expect a tiny state to go as entries. A threshold of one segment, 16 MiB, would not do, because a node that is short of room has smaller segments than its leader.
 
-**Cost.** None.
+**Tests.** `ShortOfRoomTest.norOneThatIsSentTheShardAsEntries`.
+
+**Cost.** The first repair or move of a young shard waits for one checkpoint. No format changes. A leader of the last release still sends entries.

@@ -41,7 +41,6 @@ final class DiskSharing {
                         .mapToLong(log -> log.usedBytes() - log.setAsideBytes())
                         .toArray());
         isAsked = new boolean[shareBytes.length];
-        if (budgets.size() > 1) budgets.forEach(DiskBudget::noteSiblings);
         if (!isNeeded()) return;
         for (int log = 0; log < shareBytes.length; log++) budgets.get(log).allow(shareBytes[log]);
     }

@@ -370,12 +370,26 @@ final class Progress {
     void rejected(AppendRejectedMessage rejection) {
         long previous = rejection.previousIndex();
         if (rejection.attempt() != attempt || state == State.SNAPSHOT || previous <= matchIndex) return;
-        if (previous > log.baseIndex()) {
+        if (needsWeighing(rejection)) {
+            if (log.checkpointIndex() == 0) applier.checkpointer().request();
+            else beginSnapshot(log.checkpointIndex());
+        } else if (previous > log.baseIndex()) {
             long hint = Math.max(rejection.hintIndex(), matchIndex);
             goBackTo(Math.clamp(hint, log.baseIndex(), Math.min(previous - 1, log.lastIndex())));
         } else if (previous == log.baseIndex()) {
             beginSnapshot(previous);
         }
+    }
+
+    /**
+     * S9. A node weighs a copy before it takes it, but not a log. So an empty learner is sent one even if the log reaches back to
+     * the start, unless any node's slack would hold the state.
+     */
+    private boolean needsWeighing(AppendRejectedMessage rejection) {
+        return !isVoter()
+                && log.baseIndex() == 0
+                && Math.max(rejection.hintIndex(), matchIndex) == 0
+                && applier.checkpointBytes() > context.storage().budget().leastSlackBytes();
     }
 
     /** S9. The entries that would shrink its state need room too, so only a smaller copy can help it. */

@@ -67,6 +67,9 @@ public final class DiskBudget {
     /** So those seven segments take less than the fifth that {@link #stateLimitBytes} leaves. */
     private static final long FEWEST_SEGMENTS = 40;
 
+    /** Those seven at their smallest, twice over since a record may overrun one, and the margin that is left free. */
+    private static final long SMALL_RESERVE_PAGES = 20;
+
     /** That fifth also has room for this part of the disk to be state that no limit on memory counts. */
     private static final long UNLIMITED_PART = 64;
 
@@ -121,7 +124,6 @@ public final class DiskBudget {
     private boolean isReviewed;
     private boolean isMeasuring;
     private boolean isFull;
-    private boolean hasSiblings;
 
     /** From when the file system is found full until it has room again. See {@link MeteredDisk.Quota#isContested}. */
     private boolean isContested;
@@ -162,6 +164,11 @@ public final class DiskBudget {
 
     private long slackBytes() {
         return SLACK_SEGMENTS * segmentBytes;
+    }
+
+    /** What a node keeps for records, however little room it has. */
+    public long leastSlackBytes() {
+        return SLACK_SEGMENTS * settings.pageBytes();
     }
 
     /**
@@ -211,11 +218,6 @@ public final class DiskBudget {
 
     private long allowedBytes() {
         return shareBytes + disk.bytes(Use.SET_ASIDE);
-    }
-
-    /** The node has other logs, whose reserves are of no use to this one. */
-    public void noteSiblings() {
-        hasSiblings = true;
     }
 
     /** Sets its part of the setting. Once anything has been written, only {@link #giveUp} may lower that. */
@@ -430,12 +432,8 @@ public final class DiskBudget {
 
     private long wantedSpareBytes() {
         long heldBytes = disk.bytes(Use.LOG) + stateBytes;
-        // One that holds next to nothing has nothing to trim. Beside others, it needs enough to go on with the smallest
-        // segments.
-        if (heldBytes <= segmentBytes)
-            return hasSiblings
-                    ? reserveBytes + heldBytes / 4 + (2 * SLACK_SEGMENTS + MIN_LOG_SEGMENTS) * settings.pageBytes()
-                    : 0;
+        // One that holds next to nothing has nothing to trim, and needs only enough for the smallest segments.
+        if (heldBytes <= segmentBytes) return reserveBytes + heldBytes / 4 + SMALL_RESERVE_PAGES * settings.pageBytes();
         return reserveBytes + slackBytes() + MIN_LOG_SEGMENTS * segmentBytes - disk.bytes(Use.UNFINISHED);
     }
 

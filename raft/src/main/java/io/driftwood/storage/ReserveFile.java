@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A file of zeros, which holds room that something else on the file system could otherwise take (S9). */
+/** A file of zeros, which holds room that something else on the file system could otherwise take (S9). Each run of writes ends with a sync, or a power cut would free that room. */
 final class ReserveFile {
     private static final String FILE = "reserve";
 
@@ -50,7 +50,7 @@ final class ReserveFile {
         long offset = bytes() / pageBytes * pageBytes;
         disk.mark(FILE, MeteredDisk.Use.SPARE);
         // If it has been cut meanwhile, the room is wanted.
-        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros, false, (@Nullable String failure) -> {
+        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros, pages == 1, (@Nullable String failure) -> {
             if (failure != null) shrinkBy(bytes() - offset);
             grow(failure == null && bytes() > offset ? pages - 1 : 0);
         });
@@ -94,17 +94,17 @@ final class ReserveFile {
             length -= bytes;
             boolean isLast = length <= keptBytes;
             disk.free(file, isLast ? keptBytes : length, isLast ? completion : _ -> {});
-            append(bytes & -disk.blockBytes());
+            append(bytes & -disk.blockBytes(), length - keptBytes < disk.blockBytes());
             if (isLast) return;
         }
     }
 
-    private void append(int bytes) {
+    private void append(int bytes, boolean sync) {
         if (bytes == 0) return;
         if (zeros == null) zeros = disk.allocate(pageBytes);
         long offset = bytes() & -disk.blockBytes();
         disk.mark(FILE, MeteredDisk.Use.SPARE);
-        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros.slice(0, bytes), false, (@Nullable String failure) -> {
+        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros.slice(0, bytes), sync, (@Nullable String failure) -> {
             if (failure != null && offset < bytes()) holes.put(offset, (int) Math.min(bytes, bytes() - offset));
         });
     }

@@ -18,7 +18,6 @@ import io.driftwood.node.LoopCounts;
 import io.driftwood.node.ServerNode;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.Tuning;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.Arrays;
 import java.util.List;
@@ -123,7 +122,6 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("small-shard-fills-a-node")
     void norOneThatIsSentTheShardAsEntries() {
         assertRepairLeavesTheSpareWriting(28, 100 << 10);
     }
@@ -200,7 +198,6 @@ class ShortOfRoomTest extends ThreeNodeCase {
     }
 
     @Test
-    @KnownBug("reserve-lost-to-other-writer")
     void orItsOnlyLogDoes() {
         assertWritesGoOn(true, connectOnceAtRest().scope().async());
     }
@@ -212,6 +209,19 @@ class ShortOfRoomTest extends ThreeNodeCase {
         for (int step = 0; step < 2000; step++, world.runFor(10 * MS)) {
             machine.disk().fill();
             if (step == 500) restartLastWith(cluster.tuning());
+        }
+        assertReadyAfter(0, machine);
+    }
+
+    @Test
+    void andLosesPowerThereAgainAndAgain() {
+        load();
+        Machine machine = cluster.machines().getLast();
+        for (int step = 1; step < 3000; step++, world.runFor(10 * MS)) {
+            machine.disk().fill();
+            if (step % 300 != 0 || step > 1800) continue;
+            machine.crash(true);
+            machine.start();
         }
         assertReadyAfter(0, machine);
     }
