@@ -34,6 +34,9 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
+    /** However long deadlines are, an overload must leave no more work than this behind. */
+    private static final long MAX_BACKLOG_NS = 4000 * MS;
+
     private enum State {
         FLOWING,
         QUEUEING,
@@ -61,6 +64,11 @@ final class LoadShedder {
 
     private double flowingRate;
 
+    // When a review last found more resolved, and how many. And whether this queue has ever gone long with none.
+    private long progressNs;
+    private long reviewedResolved;
+    private boolean hasStalled;
+
     LoadShedder(long nowNs) {
         sinceNs = nowNs;
     }
@@ -83,6 +91,9 @@ final class LoadShedder {
         this.requests = requests;
         this.begunWaitNs = begunWaitNs;
         if (isShedding(nowNs)) return;
+        if (resolved != reviewedResolved) progressNs = nowNs;
+        reviewedResolved = resolved;
+        hasStalled |= nowNs - progressNs > PATIENCE_NS;
         if (state != State.QUEUEING || requests > mostRequests) {
             mostRequests = requests;
             grewNs = nowNs;
@@ -113,6 +124,8 @@ final class LoadShedder {
         state = next;
         sinceNs = nowNs;
         resolved = 0;
+        progressNs = nowNs;
+        hasStalled = false;
     }
 
     private boolean isTooLong(Lane lane, long timeLeftNs, long nowNs) {
@@ -121,9 +134,11 @@ final class LoadShedder {
         // Behind the oldest there may be several times as much as has gone meanwhile.
         long expectedNs = Math.max(waitedNs, lane.drainNs());
         // Credit comes with replies, so on a slow way even a short queue waits for a good part of a round trip.
-        if (isShedding(nowNs)) return expectedNs > Math.max(lane.roundTripNs() / 2, timeLeftNs / SHEDDING_PARTS);
+        if (isShedding(nowNs))
+            return expectedNs > Math.max(lane.roundTripNs() / 2, Math.min(timeLeftNs / SHEDDING_PARTS, MAX_BACKLOG_NS));
         // Deadlines cap a backlog, so one that began long could never double.
         if (waitedNs > Math.max(MIN_HOPELESS_NS, timeLeftNs / 4 * 3)) return true;
+        if (wouldOutlastItsCause(waitedNs, nowNs)) return true;
         // Callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it.
         if (state != State.QUEUEING || nowNs - sinceNs < Math.max(PATIENCE_NS, timeLeftNs / PATIENCE_PARTS))
             return false;
@@ -133,6 +148,15 @@ final class LoadShedder {
         // A steep overload can't be given so long, or what it let in meanwhile would reach its deadline.
         return 2 * requests > 3 * firstRequests
                 && (3.0 * requests > bestRate(nowNs) * timeLeftNs || 2 * expectedNs > timeLeftNs);
+    }
+
+    /** As much gets done as before the queue, so this is no outage or slow spell for a long deadline to ride out. Yet it grows. */
+    private boolean wouldOutlastItsCause(long waitedNs, long nowNs) {
+        if (state != State.QUEUEING || nowNs - sinceNs < MIN_HOPELESS_NS) return false;
+        if (hasStalled || waitedNs >= nowNs - sinceNs) return false;
+        double rate = (double) resolved / (nowNs - sinceNs);
+        boolean isGrowing = nowNs - grewNs <= PATIENCE_NS && 2 * requests > 3 * burstRequests;
+        return isGrowing && rate > 0.8 * flowingRate && requests > rate * MAX_BACKLOG_NS;
     }
 
     /** Requests in a nanosecond, since the queue began or before. A way that has just become slow does less for a moment. */
