@@ -12,6 +12,9 @@
 
 To have a node refuse to start on a share that is too large was weighed, and not built. A founding needs a report from every member, so that would stop clusters that open today, with one small node in a group.
 
-**What is left to try.** A group can't change its members until two of them hold its state, and here even the source has no room to log. So the nodes would have to exchange their sizes and their files before the groups are formed. A salvage's `FirstMap` needs the same for a shard with only one copy.
+That was then measured, with nine choices of small nodes among the six. Each of five with one small node opened, whether or not that was a source. Each of four with two or three in one group did not, and in one of those the source was large. So no node can tell by itself, as it starts, that the restore will fail, and no earlier step knows a size.
+The first step that can fail is `status --check`. It did, but said only that the founding needs every node, and all were up. It now also says what room is needed, and what to do.
 
-**Test.** `RestoreOnMixedSizesTest.andIfTheyAreSmall` is expected to fail.
+**What is left to try.** A group can't change its members until two of them hold its state. So the nodes would have to exchange their sizes and their files before the groups are formed. A salvage's `FirstMap` needs the same for a shard with only one copy.
+
+**Test.** `RestoreOnMixedSizesTest.andIfTheyAreSmall` is expected to fail. `smallNodesSayWhatTheyNeedAndTheClusterOpensOnceTheyHaveIt` follows the advice.

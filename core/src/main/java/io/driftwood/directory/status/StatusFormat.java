@@ -8,7 +8,9 @@ import java.util.stream.Collectors;
 /** Pieces of the sentences that operators read. */
 public final class StatusFormat {
     public static final String BEING_FOUNDED =
-            "The cluster is still being founded on restored or salvaged data, and lets no program in. That needs every node that was given the data.";
+            "The cluster is still being founded on restored or salvaged data, and lets no program in. That needs every node that was given the data."
+                    + " Two of each shard's three nodes must also have room for it. If they don't, restart them with more memory and disk,"
+                    + " or restore again on to larger nodes.";
 
     /** What to try before a salvage, while the cluster is still being founded. */
     public static final String FOUND_AGAIN =

@@ -24,6 +24,7 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class RestoreOnMixedSizesTest {
     private static final int NODES = 6;
     private static final Tuning LARGE = Tuning.PRODUCTION.withMemory(3200 << 10);
+    private static final Tuning SMALL = LARGE.withMemory(430 << 10).withDisk(1290 << 10);
 
     private final World world = new World(null);
     private final SeededRandom random = new SeededRandom(1);
@@ -45,16 +47,31 @@ class RestoreOnMixedSizesTest {
 
     @Test
     void theClusterOpensIfTheFirstThreeAreAsLarge() {
-        assertOpensWith(LARGE);
+        assertOpensWith(LARGE, _ -> {});
     }
 
     @Test
     @KnownBug("restore-on-mixed-sizes")
     void andIfTheyAreSmall() {
-        assertOpensWith(LARGE.withMemory(430 << 10).withDisk(1290 << 10));
+        assertOpensWith(SMALL, _ -> {});
     }
 
-    private void assertOpensWith(Tuning firstThree) {
+    @Test
+    void smallNodesSayWhatTheyNeedAndTheClusterOpensOnceTheyHaveIt() {
+        assertOpensWith(SMALL, cluster -> {
+            world.runFor(45 * SECOND);
+            for (Machine machine : cluster.machines()) {
+                var health = requireNonNull(machine.node()).health();
+                assertTrue(health.toString().contains("restart them with more memory and disk"), health::toString);
+                if (health.healthy()) continue;
+                machine.crash(false);
+                machine.retune(LARGE);
+                machine.start();
+            }
+        });
+    }
+
+    private void assertOpensWith(Tuning firstThree, Consumer<Cluster> meanwhile) {
         Remains restored = restoredDisks();
         try (ShadowShards later = shadows.successor();
                 Cluster cluster = new Cluster(world, network(), random.split(), LARGE, later, NODES)) {
@@ -64,6 +81,7 @@ class RestoreOnMixedSizesTest {
                 machine.replaceDisk(requireNonNull(restored.disks().get(address)));
                 if (requireNonNull(restored.plan().map().nodeAt(address)).id() <= 3) machine.retune(firstThree);
             }
+            meanwhile.accept(cluster);
             assertTrue(
                     world.runUntil(
                             () -> cluster.map().version() > 0
