@@ -2,6 +2,7 @@ package io.driftwood.directory;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.CommandStamp;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
@@ -14,13 +15,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link MessageType#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
-public record AdminRequest(Link from, long id, AdminCommand command, List<String> arguments) {
+public record AdminRequest(
+        Link from,
+        long id,
+        AdminCommand command,
+        List<String> arguments,
+        @Nullable CommandStamp stamp) {
     private static final int MAX_WORDS = 8;
 
     /** Returns null if it has answered with an error instead. */
     public static @Nullable AdminRequest admit(Link from, AskMessage request) {
         long id = request.id();
-        AdminCommand command = AdminCommand.of(request.command());
+        AdminCommand command = AdminCommand.of(CommandStamp.strip(request.command()));
         String text = new String(request.arguments(), StandardCharsets.UTF_8).strip();
         // Thousands of questions may wait at the coordinator, so only a search, a command for the roots or a step of a
         // salvage, which are never
@@ -29,7 +35,7 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
                 ? Limit.SEARCH_CHARS
                 : Limit.COMMAND_CHARS;
         String error;
-        if (command == null) error = "This node does not know that command.";
+        if (command == null) error = AdminCommand.UNKNOWN;
         else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
             error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
         else if (command != AdminCommand.SALVAGE && text.length() > limit.max())
@@ -41,7 +47,8 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
                     command,
                     text.isEmpty()
                             ? List.of()
-                            : List.of(text.split("\\s+", command == AdminCommand.REFERRERS ? 0 : MAX_WORDS)));
+                            : List.of(text.split("\\s+", command == AdminCommand.REFERRERS ? 0 : MAX_WORDS)),
+                    CommandStamp.of(request.command()));
         send(from, id, false, text(error));
         return null;
     }

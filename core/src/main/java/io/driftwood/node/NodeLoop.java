@@ -48,6 +48,7 @@ final class NodeLoop implements LoopView {
 
     private final EarlyFrames early;
     private final ProgramWitnesses witnesses;
+    private final CommandFence fence = new CommandFence();
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private @Nullable ProgramKeys knownKeys;
@@ -231,12 +232,19 @@ final class NodeLoop implements LoopView {
         if (member == null || !isAboutToServe || !early.keep(member, body, later)) redirect(from, group);
     }
 
+    /** P2: whether a command for a group that this loop leads may be carried out now. */
+    boolean admits(AdminRequest request, int group) {
+        Group member = group(group);
+        return member != null && fence.admits(request, node, member.term());
+    }
+
     private void handleShardQuery(AdminRequest request) {
         Shard shard = ledShard(request.number());
         if (shard == null) {
             request.refuse(AdminCommand.NOT_THE_LEADER + request.argument(0) + ".");
             return;
         }
+        if (!admits(request, request.number())) return;
         try {
             if (request.command() == AdminCommand.ROOTS) {
                 shard.command(

@@ -250,8 +250,9 @@ public final class ServerNode implements Actor {
         else if (gate != null) request.refuse(CopyGate.WHY);
         else if (coordinator != null && request.command() == AdminCommand.BACKUP)
             coordinator.confirmMap(map -> request.answer(out -> map.write(out.string(self.settings.cluster()))));
-        else if (coordinator != null) coordinator.handle(request);
-        else if (needsNoCoordinator && !self.identity().isNone() && !membership.heartbeats.isInTouch())
+        else if (coordinator != null) {
+            if (self.loops.main.admits(request, Refs.DIRECTORY)) coordinator.handle(request);
+        } else if (needsNoCoordinator && !self.identity().isNone() && !membership.heartbeats.isInTouch())
             membership.leaderlessAdmin.handle(request);
         else self.loops.main.redirect(request.from(), Refs.DIRECTORY);
     }

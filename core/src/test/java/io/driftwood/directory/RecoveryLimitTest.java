@@ -60,7 +60,7 @@ class RecoveryLimitTest implements Link {
                 report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0, 0))),
                 report(nodes.get(1), List.of()),
                 report(nodes.get(3), List.of()));
-        var request = new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("gone", "3"));
+        var request = new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("gone", "3"), null);
         NodeRemoval removal = NodeRemoval.of(map, NodeLiveness.of(map, reports, DirectorySettings.DEFAULT), request);
         return Objects.requireNonNull(removal).plan().steps().getFirst().action();
     }
@@ -135,7 +135,7 @@ class RecoveryLimitTest implements Link {
                 map,
                 shard,
                 liveness,
-                new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force")),
+                new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force"), null),
                 (_, _, _) -> {});
         assertTrue(answer.contains("may be the best on node 1"), answer);
     }

@@ -63,6 +63,9 @@ public enum AdminCommand {
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
     OBJECT(true);
 
+    /** The refusal of a word that names no command. The release of protocol version 9 says it of any word with a stamp. */
+    public static final String UNKNOWN = "This node does not know that command.";
+
     /** How a refusal begins, if a question for a shard was put to another node than its leader. */
     public static final String NOT_THE_LEADER = "This node does not lead shard ";
 
@@ -93,6 +96,11 @@ public enum AdminCommand {
 
     public boolean isOperatorsOnly() {
         return operatorsOnly;
+    }
+
+    /** Whether a copy that came late could do harm, so that it is sent with a {@link CommandStamp}. */
+    public boolean isStamped() {
+        return this == EVICT || this == DRAIN || this == UNDRAIN || this == MAINTENANCE || this == ROOTS;
     }
 
     /** As it goes on the wire, such as {@code node-status}. */

@@ -453,7 +453,7 @@ public final class ProgramProtocol implements Actor {
             case ROOTS -> {
                 if (id() != 0 && isRunning()) roots.jointReport().asked(from, RootsMessage.read(in));
             }
-            case ANSWER -> admin.answered(AnswerMessage.read(in));
+            case ANSWER -> admin.answered(from, AnswerMessage.read(in));
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
         }
     }

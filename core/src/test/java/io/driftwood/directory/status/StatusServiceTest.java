@@ -77,7 +77,7 @@ class StatusServiceTest {
     }
 
     private void ask(Link.Role role) {
-        service.handle(new AdminRequest(new Asker(role), 1, AdminCommand.STATUS, List.of()));
+        service.handle(new AdminRequest(new Asker(role), 1, AdminCommand.STATUS, List.of(), null));
     }
 
     private void settle() {

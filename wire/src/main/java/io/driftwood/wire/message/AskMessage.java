@@ -9,7 +9,7 @@ import io.driftwood.wire.Writer;
  * Status, and operators' commands.
  *
  * @param cluster the one that is meant, since an address may pass to another; or 0 for whichever is at the address
- * @param command the {@link AdminCommand#word word} of one
+ * @param command the {@link AdminCommand#word word} of one, perhaps with a {@link io.driftwood.wire.CommandStamp}
  * @param arguments UTF-8 words with spaces between
  */
 public record AskMessage(long id, long cluster, String command, byte[] arguments) implements MessageBody {

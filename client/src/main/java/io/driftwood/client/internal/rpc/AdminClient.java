@@ -8,6 +8,8 @@ import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ClusterMapCache;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.CommandStamp;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
@@ -46,6 +48,11 @@ public final class AdminClient {
             this.command = command;
             this.arguments = arguments;
             this.caller = caller;
+        }
+
+        boolean isStamped() {
+            AdminCommand known = AdminCommand.of(command);
+            return known != null && known.isStamped();
         }
     }
 
@@ -94,9 +101,12 @@ public final class AdminClient {
     }
 
     private void send(Question question, Link to) {
+        send(question, to, question.isStamped() ? CommandStamp.WANTED.on(question.command) : question.command);
+    }
+
+    private void send(Question question, Link to, String word) {
         long cluster = question.address == null ? routes.map().cluster() : 0;
-        to.send(encoder.frame(
-                Refs.DIRECTORY, new AskMessage(question.id, cluster, question.command, question.arguments)));
+        to.send(encoder.frame(Refs.DIRECTORY, new AskMessage(question.id, cluster, word, question.arguments)));
     }
 
     /** There is a new guess at the coordinator. */
@@ -107,11 +117,25 @@ public final class AdminClient {
             if (question.address == null && ++question.redirects <= 3) send(question, coordinator);
     }
 
-    public void answered(AnswerMessage answer) {
-        Question question = open.remove(answer.id());
+    public void answered(Link from, AnswerMessage answer) {
+        Question question = open.get(answer.id());
         if (question == null) return;
+        String word = answer.ok() || !question.isStamped() ? null : wordAskedFor(question, answer);
+        if (word != null) {
+            send(question, from, word);
+            return;
+        }
+        open.remove(question.id);
         if (answer.ok()) question.caller.done(answer.bytes());
         else question.caller.failed(CallFailure.badArgument(new String(answer.bytes(), StandardCharsets.UTF_8)));
+    }
+
+    /** P2: the form in which the node would take the command, or null if its refusal is final. */
+    private static @Nullable String wordAskedFor(Question question, AnswerMessage refusal) {
+        String text = new String(refusal.bytes(), StandardCharsets.UTF_8);
+        if (text.equals(AdminCommand.UNKNOWN)) return question.command;
+        CommandStamp stamp = CommandStamp.offeredBy(text);
+        return stamp == null ? null : stamp.on(question.command);
     }
 
     /** The node will not let the client in, so what is asked of that very node fails now. */
