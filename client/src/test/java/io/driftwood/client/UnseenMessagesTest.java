@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.client.internal.threads.BlockingCalls;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
@@ -32,10 +33,14 @@ class UnseenMessagesTest extends ChannelCase {
     private static final long HOUR_MS = 3_600_000;
 
     private UnreadableMessageException rejectIn(Scope receiver) {
+        return rejectIn(receiver, 2);
+    }
+
+    private UnreadableMessageException rejectIn(Scope receiver, int number) {
         var receive = receiver.async().receive(channel, MINUTE, message -> {
             throw new IllegalStateException("of another version");
         });
-        stage.reply(expect("LEASE"), leased(2));
+        stage.reply(expect("LEASE"), leased(number));
         return failure(UnreadableMessageException.class, receive);
     }
 
@@ -313,6 +318,22 @@ class UnseenMessagesTest extends ChannelCase {
         assertFalse(rejectIn(scope).mayHaveTakenEffect());
         stage.pass(5000);
         expect("RELEASE 2");
+    }
+
+    @Test
+    void oneChannelsUnreadableMessagesLeaveHalfOfTheLeasesToOthers() {
+        UnreadableMessageException last = rejectIn(scope);
+        for (int count = 1; count < Limit.LEASED_MESSAGES.max() / 2; count++) last = rejectIn(scope, 2 + count);
+        var next = receive();
+        stage.none(MessageType.WRITE);
+        var other = scope.async().receive(stage.lend(scope, id(1, 20_000)), Duration.ZERO);
+        stage.reply(expect("LEASE"), EMPTY);
+        assertEquals(Optional.empty(), result(other));
+        assertEquals(1, last.taken().attempt());
+        stage.reply(expect("ACKNOWLEDGE 8193"), ok());
+        stage.pass(250);
+        stage.reply(expect("LEASE"), leased(9000));
+        assertEquals(9000, numberOf(next));
     }
 
     @Test

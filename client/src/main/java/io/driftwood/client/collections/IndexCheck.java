@@ -218,7 +218,8 @@ record IndexCheck(
         // Only an earlier release let a mutable value in, and it may have changed since.
         if (!value.isImmutable()) return null;
         try {
-            return keys.asDeclared(value, inMap);
+            // The same function may have given its writer other keys, so it is no sign of a change.
+            return !keys.isProven() && value.hasLookalikes() ? null : keys.asDeclared(value, inMap);
         } catch (RuntimeException mayBeOfANewerProgram) {
             return null;
         }

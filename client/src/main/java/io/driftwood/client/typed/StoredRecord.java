@@ -59,6 +59,11 @@ public final class StoredRecord {
         return other == read ? null : expected.cast(RecordShape.of(type).construct((List<?>) other));
     }
 
+    /** Whether this program sees fewer elements of one of its sets or maps than are stored. */
+    public boolean hasLookalikes() {
+        return own != null && new Structure.Components(own.type).hasLookalikes(own.fromStored(plain));
+    }
+
     /** Whether only a program's {@link Codec} can read a component. */
     public boolean isCoded(String component) {
         return typeOf(component).startsWith("coded ");

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A record keeps the components that come after those that the writer knows. The others are merged one by one.
- *   <li>A number that the writer has left as it read it keeps its digits.
+ *   <li>A number that the writer has left as it read it keeps its digits, also if it has moved to another of its map's keys.
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
@@ -57,6 +57,11 @@ sealed interface Structure {
 
     default boolean mayHaveMore() {
         return true;
+    }
+
+    /** Whether it has a set or a map of which this program sees fewer elements than are stored. */
+    default boolean hasLookalikes(@Nullable Object stored) {
+        return false;
     }
 
     /** Only for a stored value that {@link #hasMore}. */
@@ -159,6 +164,14 @@ sealed interface Structure {
             return unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
         }
 
+        @Override
+        public boolean hasLookalikes(@Nullable Object stored) {
+            return stored instanceof List<?> components
+                    && !(stored instanceof OtherRecord)
+                    && RecordShape.of(type).members.stream()
+                            .anyMatch(member -> member.type().structure().hasLookalikes(member.plainIn(components)));
+        }
+
         private List<?> unknownIn(List<?> components) {
             int known = RecordShape.of(type).declarations.size();
             return components.subList(Math.min(known, components.size()), components.size());
@@ -211,6 +224,13 @@ sealed interface Structure {
         private @Nullable Components componentsOf(List<?> pair) {
             Class<?> type = records.get((String) pair.get(0));
             return type == null ? null : new Components(type);
+        }
+
+        @Override
+        public boolean hasLookalikes(@Nullable Object stored) {
+            if (!(stored instanceof List<?> pair)) return false;
+            Components components = componentsOf(pair);
+            return components != null && components.hasLookalikes(pair.get(1));
         }
 
         @Override
@@ -272,6 +292,15 @@ sealed interface Structure {
             return looks;
         }
 
+        @Override
+        public boolean hasLookalikes(@Nullable Object stored) {
+            if (!(stored instanceof List<?> all) || !hasMore(all, Nulls.COUNT)) return false;
+            if (IntStream.range(0, all.size()).anyMatch(i -> at(i).hasLookalikes(all.get(i)))) return true;
+            Collection<@Nullable Object> seen = new HashSet<>();
+            return !isList
+                    && !entriesOf(all).stream().allMatch(entry -> seen.add(keys.lookOrNull(entry.get(0), Sight.KNOWN)));
+        }
+
         private Object lookOfEntry(List<?> entry, Sight sight) {
             List<@Nullable Object> looks = new ArrayList<>();
             for (Object part : entry) looks.add(at(looks.size()).lookOrNull(part, sight));
@@ -313,6 +342,7 @@ sealed interface Structure {
                     merged.add(at(part).merge(was, next.get(entry).get(part)));
                 }
             }
+            if (values instanceof Rounded numbers) keepMovedDigits(numbers, old, matching, merged);
             // A set or a map shows the writer only one of those that look alike, so it has not chosen among them.
             Map<@Nullable Object, List<Integer>> lookalikes = new LinkedHashMap<>();
             for (int entry = 0; entry < old.size(); entry++)
@@ -330,6 +360,33 @@ sealed interface Structure {
                     left.forEach(merged::addAll);
             }
             return merged;
+        }
+
+        /** A number has moved if it has left one key, and another has been given what the writer read of it. */
+        private static void keepMovedDigits(
+                Structure numbers, List<List<?>> old, Matching matching, List<@Nullable Object> merged) {
+            BitSet stayed = new BitSet();
+            List<Integer> changed = new ArrayList<>();
+            for (int at = 1; at < merged.size(); at += 2) {
+                int source = matching.sourceOf(at / 2);
+                if (source != Matching.NEW && Objects.equals(old.get(source).get(1), merged.get(at)))
+                    stayed.set(source);
+                else changed.add(at);
+            }
+            Map<Object, Collection<Object>> gone = new LinkedHashMap<>();
+            for (int entry = 0; entry < old.size(); entry++) {
+                Object number = old.get(entry).get(1);
+                if (number != null && !stayed.get(entry))
+                    gone.computeIfAbsent(numbers.look(number, Sight.KNOWN), look -> new HashSet<>())
+                            .add(number);
+            }
+            for (int at : changed) {
+                Collection<Object> alike = gone.get(merged.get(at));
+                if (alike == null) continue;
+                if (alike.size() > 1)
+                    throw wouldLose("some of its numbers differ only in digits that this program does not read");
+                merged.set(at, alike.iterator().next());
+            }
         }
 
         /** For so many of these lookalikes, which were not written again. False if they are to stay all the same. */

@@ -166,7 +166,7 @@ final class ChannelReceiver {
 
     /** Whether some call that still waits has no request in flight for it. */
     private boolean mayAsk() {
-        if (table.isOvertaking(terms.channel())) return false;
+        if (table.isOvertaking(terms.channel()) || table.held.unread.hasUsedItsShare(terms.channel())) return false;
         while (waiters.size() > requests.size() && isGone(waiters.get(requests.size())))
             waiters.remove(requests.size());
         return waiters.size() > requests.size();
@@ -221,8 +221,7 @@ final class ChannelReceiver {
             if (timeIsUp && !isCovered) {
                 if (lastEmptyRequest > waiter.afterRequest) waiter.caller.take(List.of());
                 else if (refusal != null || isLate)
-                    waiter.caller.failed(
-                            refusal != null ? refusal : CallFailure.refused(session.whyUnanswered(waiter.timeoutNs)));
+                    waiter.caller.failed(refusal != null ? refusal : CallFailure.refused(whyUnserved(waiter)));
                 if (waiter.caller.hasGivenUp()) continue;
                 unproven = true;
             }
@@ -233,6 +232,12 @@ final class ChannelReceiver {
         // "Nothing came" is said only on the word of a request that began after the call did.
         if (unproven && requests.isEmpty() && mayAsk()) ask();
         advance();
+    }
+
+    private String whyUnserved(Waiter waiter) {
+        return table.held.unread.hasUsedItsShare(terms.channel())
+                ? "this program holds too many of the channel's messages that it could not read. Take them from their exceptions"
+                : session.whyUnanswered(waiter.timeoutNs);
     }
 
     private final class LeaseRequest extends Request {

@@ -74,6 +74,8 @@ public final class HeldMessages {
         /** Whether no caller will have had it, if it goes back. */
         boolean isUnseen;
 
+        boolean isSetAside;
+
         Kept(HeldMessage message, RootSet owner, Recipient recipient) {
             this.recipient = recipient;
             this.message = message;
@@ -112,6 +114,8 @@ public final class HeldMessages {
         lease.owner = heir;
         lease.recipient = recipient;
         lease.isUnseen = false;
+        if (!lease.isSetAside) unread.countAside(message.terms().channel(), 1);
+        lease.isSetAside = true;
         own(lease);
         return message.terms().leaseMs() == 0 ? unread.meet(message, loop.now()) : 0;
     }
@@ -175,6 +179,7 @@ public final class HeldMessages {
 
     private void forget(Kept lease) {
         if (!kept.remove(lease.message.acknowledgement(), lease)) return;
+        if (lease.isSetAside) unread.countAside(lease.message.terms().channel(), -1);
         roots.release(lease.holdsChannel);
         disown(lease);
         if (isSettled()) onSettled.run();
