@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static io.driftwood.embedded.LossyCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,6 +12,8 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -172,6 +175,26 @@ class SeedsTest {
                 refusing("the token is wrong"),
                 refusing("the token is wrong"),
                 other.node(1).address());
+    }
+
+    @Test
+    void norOneWhoseClusterHasForgottenOtherNodesThanThose() throws IOException {
+        try (EmbeddedCluster other = EmbeddedCluster.start(4, 64);
+                Operator operator = Operator.connect(other.options())) {
+            String retired = other.node(4).address();
+            operator.ask(AdminCommand.DRAIN, retired);
+            await(() -> other.status().nodes().stream().anyMatch(node -> node.state() == NodeState.DRAINED));
+            other.node(4).stop();
+            String live = other.node(1).address();
+            await(() -> operator.askAsync(AdminCommand.FORGET, retired)
+                    .handle((_, refusal) -> refusal == null)
+                    .join());
+            long version = other.status().mapVersion();
+            await(() -> operator.nodeStatus(live).mapVersion() >= version);
+
+            assertNotJoined(saying(new byte[0]), DEAD, live);
+            assertServedBy(other, List.of(retired, DEAD, live));
+        }
     }
 
     @Test

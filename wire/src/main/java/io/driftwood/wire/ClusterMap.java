@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestShard likewise for shards
  * @param protocol the version of the protocol that is in force: see {@link VersionRange}
  * @param hasFormer whether it was founded on another cluster's data (H9). It is false before version 10, which can't say
+ * @param forgotten likewise, it has only those that were forgotten under version 10
  */
 public record ClusterMap(
         long cluster,
@@ -31,7 +32,8 @@ public record ClusterMap(
         int highestShard,
         Ancestry ancestry,
         int protocol,
-        boolean hasFormer) {
+        boolean hasFormer,
+        ForgottenNodes forgotten) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
@@ -54,7 +56,8 @@ public record ClusterMap(
                 shards.size(),
                 Ancestry.NONE,
                 VersionRange.SPOKEN.oldest(),
-                false);
+                false,
+                ForgottenNodes.NONE);
     }
 
     /**
@@ -285,7 +288,8 @@ public record ClusterMap(
                 highestShard,
                 next,
                 protocol,
-                hasFormer);
+                hasFormer,
+                forgotten);
     }
 
     public ClusterMap withProtocol(int next) {
@@ -300,7 +304,8 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 next,
-                hasFormer);
+                hasFormer,
+                forgotten);
     }
 
     public ClusterMap withFormer(boolean next) {
@@ -315,7 +320,8 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 protocol,
-                next && protocol >= 10);
+                next && protocol >= 10,
+                forgotten);
     }
 
     public ClusterMap withVersion(long next) {
@@ -330,7 +336,8 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 protocol,
-                hasFormer);
+                hasFormer,
+                forgotten);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
@@ -345,7 +352,12 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 protocol,
-                hasFormer);
+                hasFormer,
+                protocol >= 10 ? forgotten.after(addressesOf(nodes), addressesOf(next)) : forgotten);
+    }
+
+    private static List<String> addressesOf(List<NodeEntry> nodes) {
+        return nodes.stream().map(NodeEntry::address).toList();
     }
 
     public ClusterMap withEachNode(UnaryOperator<NodeEntry> change) {
@@ -364,7 +376,8 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 protocol,
-                hasFormer);
+                hasFormer,
+                forgotten);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -387,7 +400,8 @@ public record ClusterMap(
                 highest,
                 ancestry,
                 protocol,
-                hasFormer);
+                hasFormer,
+                forgotten);
     }
 
     public void write(Writer out) {
@@ -397,11 +411,12 @@ public record ClusterMap(
         out.i32(highestNode).u16(highestShard);
         ancestry.write(out);
         out.u16(protocol);
-        if (protocol >= 10) out.bool(hasFormer);
+        if (protocol >= 10) forgotten.write(out.bool(hasFormer));
     }
 
     public static ClusterMap read(Reader in) {
-        var map = new ClusterMap(
+        int protocol;
+        return new ClusterMap(
                 in.i64(),
                 in.i64(),
                 in.list(NodeEntry::read),
@@ -411,8 +426,8 @@ public record ClusterMap(
                 in.i32(),
                 in.u16(),
                 Ancestry.read(in),
-                in.u16(),
-                false);
-        return map.protocol >= 10 ? map.withFormer(in.bool()) : map;
+                protocol = in.u16(),
+                protocol >= 10 && in.bool(),
+                protocol >= 10 ? ForgottenNodes.read(in) : ForgottenNodes.NONE);
     }
 }

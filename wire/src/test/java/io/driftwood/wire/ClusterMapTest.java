@@ -14,6 +14,10 @@ class ClusterMapTest {
         ClusterMap.EMPTY.withProtocol(10).withFormer(true).write(ten);
         assertArrayEquals(
                 ten.toArray(),
-                nine.truncate(nine.length() - Short.BYTES).u16(10).bool(true).toArray());
+                nine.truncate(nine.length() - Short.BYTES)
+                        .u16(10)
+                        .bool(true)
+                        .i32(0)
+                        .toArray());
     }
 }

@@ -187,9 +187,11 @@ public final class Seeds {
             List<String> strangers = addresses.stream()
                     .filter(other -> isSilent(other) || (doMostRefuse && answers.get(other) instanceof Refusal))
                     .filter(other -> !lists(offer.map, other) && !(isByNumber && isUnresolved(other)))
+                    .filter(other -> !hasForgotten(offer.map, other))
                     .toList();
             int forgotten = offer.map.highestNode() - offer.map.nodes().size();
-            if (2 * (strangers.size() - forgotten) > addresses.size())
+            int untraced = Math.max(0, forgotten - offer.map.forgotten().count());
+            if (2 * (strangers.size() - untraced) > addresses.size())
                 return seed + " answers, but may be of another cluster, since that has no node at "
                         + String.join(" or ", strangers) + ". If those are gone for good, take them out of the seeds";
         }
@@ -198,6 +200,11 @@ public final class Seeds {
 
     private boolean lists(ClusterMap map, String seed) {
         return map.nodeAt(seed) != null || network.resolved(seed).stream().anyMatch(at -> map.nodeAt(at) != null);
+    }
+
+    private boolean hasForgotten(ClusterMap map, String seed) {
+        return map.forgotten().mayInclude(seed)
+                || network.resolved(seed).stream().anyMatch(map.forgotten()::mayInclude);
     }
 
     /** A container's name often goes with it. */
