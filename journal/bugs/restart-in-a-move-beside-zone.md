@@ -20,7 +20,7 @@ It only puts off an ordinary change, so it needs no new proof. Three things were
 
 On four real nodes, the destination was cut off and restarted at its promotion, with a third zone just killed. In one run of each, a shard hung before the fix, and none after it.
 
-**What is left.** The removal may already be on its way when the zone dies, or be that of a voter that is itself failing. If another voter then ends its identity before it has acknowledged that entry, the shard waits as before.
+**What is left.** The removal may already be on its way when the zone dies, or be that of a voter that is itself failing, or that [shares a host with its replacement](two-moves-one-host.md). If another voter then ends its identity before it has acknowledged that entry, the shard waits as before.
 No delay can close that, since the leader can't foresee a death. A recovery would have to count the leaving voter, which is what lost a write.
 
 **Tests.** `FarewellTest.aNewVoterCanRestartAtAnyMomentOfAMoveBesideADeadNode` and seven cases of `LeavingVoterTest` fail without the fix. They showed that a restart of any voter that stays was enough, in a group of five too.

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  *   <li>While a version of the protocol without farewells (R10) is in force, it is also suspended if a partner is about to stop.
  *   <li>If one zone would have a majority of the rest, members there are suspended too, until it does not.
  *   <li>They are dropped one at a time, from whichever zone has the most, so that no zone has a majority on the way.
+ *   <li>A voter that is on its way out goes first of all, if it would share a host with one of only two others.
  *   <li>A suspension ends when the node is heard again. It has kept its copy, and rejoins as a learner.
  *   <li>It is lifted, until the member votes again, for a node whose disk is full of a state that has shrunk since. Only a smaller copy
  *       can give it room, and only a learner is sent one.
@@ -68,9 +69,25 @@ final class Suspensions {
             if (2 * left <= Math.max(group.voters.length, staying.size()))
                 staying.removeIf(node -> stopping > 0 ? seen.isAbsent(node.id()) : seen.isLongAbsent(node.id()));
         }
-        if (staying.size() == all.size() || Collections.disjoint(staying, group.members)) return new int[0];
-        if (all.size() > MIN_VOTERS * 2) evenZones(staying);
-        return inOrderOfDropping(staying);
+        if (Collections.disjoint(staying, group.members)) return new int[0];
+        if (staying.size() < all.size() && all.size() > MIN_VOTERS * 2) evenZones(staying);
+        return IntStream.concat(crowdingAHost(staying), IntStream.of(inOrderOfDropping(staying)))
+                .toArray();
+    }
+
+    /** The leader knows no hosts, and would keep it until every new member votes. That host could confirm writes alone meanwhile. */
+    private IntStream crowdingAHost(List<NodeModel> staying) {
+        if (all.size() == group.members.size()) return IntStream.empty();
+        List<NodeModel> voters = staying.stream().filter(group::votes).toList();
+        List<NodeModel> placed = voters.stream()
+                .filter(node -> group.members.contains(node) && !seen.isAbsent(node.id()))
+                .toList();
+        if (voters.size() != MIN_VOTERS + 1 || placed.size() != MIN_VOTERS) return IntStream.empty();
+        return voters.stream()
+                .filter(node -> !group.members.contains(node))
+                .filter(node ->
+                        placed.stream().filter(other -> other.host == node.host).count() == 1)
+                .mapToInt(NodeModel::id);
     }
 
     private boolean wasSuspended(NodeModel node) {
