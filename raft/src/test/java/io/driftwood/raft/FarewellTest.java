@@ -243,6 +243,20 @@ class FarewellTest {
         assertWaits(cluster);
     }
 
+    @Test
+    @KnownBug("zone-dies-during-restart")
+    void aMemberIsTrustedThoughAnotherDiedWhileItWasAway() {
+        for (int dead : List.of(1, 2)) {
+            Cluster cluster = group(1, 3);
+            stop(cluster, 3);
+            cluster.run(3500);
+            cluster.node(dead).crash();
+            cluster.run(1000);
+            cluster.node(3).start();
+            cluster.awaitWrite();
+        }
+    }
+
     /** R11. Node 3 is cut off, and the other two stop in turn, so that each pledges itself to the other. */
     private static Cluster pledgedPair() {
         Cluster cluster = group(1, 3);

@@ -107,6 +107,29 @@ class LeavingVoterTest {
     }
 
     @Test
+    void itStandsInForADeadVoterDuringTheCopy() {
+        assertOutlastsADeathDuringTheCopy(false);
+    }
+
+    @Test
+    @KnownBug("leaver-not-taken-back")
+    void evenIfItHasRestartedSinceTheMoveBegan() {
+        assertOutlastsADeathDuringTheCopy(true);
+    }
+
+    private static void assertOutlastsADeathDuringTheCopy(boolean restarts) {
+        Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
+        cluster.isolate(4);
+        cluster.place(0, 1, 3, 4);
+        cluster.run(300);
+        if (restarts) assertGoesOnAfterARestart(cluster, LEAVING, 1500);
+        cluster.node(3).crash();
+        cluster.cuts.clear();
+        cluster.run(2000);
+        cluster.awaitWrite();
+    }
+
+    @Test
     @KnownBug("restart-in-a-move-beside-zone")
     void oneVoterCanDieAndAnotherStopWhileItsRemovalIsOnItsWay() {
         Cluster cluster = promoting(1, 3);
