@@ -433,7 +433,9 @@ final class Leader implements Role {
             return true;
         }
         // One that its disk holds up may never apply the rest, and would keep the group waiting for as long.
-        boolean isDone = member.applier().appliedIndex() == last || member.isHeldUpByDisk();
+        // One that has yet to serve owes no replies, so it need not apply anything.
+        long doneIndex = serving == null ? log.commitIndex() : member.applier().appliedIndex();
+        boolean isDone = doneIndex == last || member.isHeldUpByDisk();
         if (voter.matchIndex() == last
                 && isDone
                 && context.clock().reached(timeoutNowSentNs + settings.heartbeatNs() / 2)) {

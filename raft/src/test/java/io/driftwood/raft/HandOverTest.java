@@ -3,6 +3,7 @@ package io.driftwood.raft;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -68,6 +69,24 @@ class HandOverTest {
         cluster.run(5);
         cluster.node(1).deliver(Replication::transferLeaderships);
         assertTrue(cluster.runUntil(300, () -> cluster.leader() == cluster.node(2)) >= 0);
+    }
+
+    @Test
+    void aLeaderThatHasYetToApplyItsLogHandsOverWithoutDoingSo() {
+        cluster.await("node 1 to lead", () -> cluster.leader() == cluster.node(1));
+        TestNode behind = cluster.node(2);
+        cluster.history.sliceBytes = 16;
+        behind.turnNs = MILLISECONDS.toNanos(10);
+        cluster.run(1000);
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(1).deliver(Replication::transferLeaderships);
+        cluster.await("node 2's election", () -> status(behind).role() == MemberStatus.Role.LEADER);
+        assertFalse(behind.isLeading());
+
+        behind.deliver(Replication::transferLeaderships);
+        assertTrue(cluster.runUntil(2000, () -> cluster.leader() == cluster.node(3)) >= 0);
+        assertTrue(status(behind).appliedIndex() < status(cluster.node(3)).appliedIndex() - 100);
     }
 
     /** Returns the leader of a quiet group, whose preferred node has a slow disk. */
