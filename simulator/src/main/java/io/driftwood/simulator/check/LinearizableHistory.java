@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +23,6 @@ public abstract class LinearizableHistory<S> {
     /** A search that has met so many dead ends has failed. Those that succeed seldom meet more than a fiftieth of that. */
     private static final int MAX_DEAD_ENDS = 1_000_000;
 
-    private static final int BRIEF_ATTEMPTS = 30;
-    private static final int SUSPECTS = 4;
-
     private final S initial;
 
     /** In the order of their beginnings. */
@@ -34,7 +30,6 @@ public abstract class LinearizableHistory<S> {
 
     private final Set<Position<S>> deadEnds = new HashSet<>();
     private long clock;
-    private int patience = MAX_DEAD_ENDS;
     private int deepest;
     private @Nullable Position<S> furthest;
 
@@ -45,9 +40,6 @@ public abstract class LinearizableHistory<S> {
         private final long began;
         private long ended = NEVER;
         private boolean refused;
-
-        /** The search tries the lowest first. */
-        private long rank;
 
         Step() {
             began = ++clock;
@@ -71,17 +63,16 @@ public abstract class LinearizableHistory<S> {
             return true;
         }
 
-        /** Whether it has been seen to change something for which the other does not fit. */
-        boolean mayHaveSpoilt(Step other, S state) {
-            return !onlyLooks();
-        }
-
         String describe(S state) {
             return toString();
         }
 
         final void end() {
             ended = ++clock;
+        }
+
+        final long ended() {
+            return ended;
         }
 
         final boolean isAnswered() {
@@ -112,57 +103,39 @@ public abstract class LinearizableHistory<S> {
 
     /** Where the calls are transactions, this is strict serializability. */
     public final boolean isLinearizable() {
+        deadEnds.clear();
         calls.sort(Comparator.comparingLong(call -> call.began));
         BitSet done = new BitSet();
         for (int i = 0; i < calls.size(); i++) {
             Step call = calls.get(i);
             done.set(i, call.refused || call.onlyLooks() && !call.isAnswered());
         }
-        // Two overlapping writes in the wrong order may show only at a much later read, and a search then tries every
-        // order of the calls
-        // in between. So one that is stuck begins again with other preferences, and longer patience.
-        for (int attempt = 0; ; attempt++) {
-            prefer(attempt);
-            deadEnds.clear();
-            patience = attempt < BRIEF_ATTEMPTS ? 20 * calls.size() + 1000 : MAX_DEAD_ENDS;
-            if (explains(done, initial)) return true;
-            if (!hasGivenUp() || attempt == BRIEF_ATTEMPTS) return false;
+        return findsAnOrderQuickly(calls, done, initial) || explains(done, initial);
+    }
+
+    /** For a history that knows more of its calls. If this finds no order, every one is tried. */
+    boolean findsAnOrderQuickly(List<Step> calls, BitSet done, S state) {
+        return false;
+    }
+
+    /**
+     * A call may come next only if it began before every other that is left had ended. Gives the first that did not, or 0 if no
+     * answered call is left.
+     */
+    static int endOfChoices(List<? extends LinearizableHistory<?>.Step> calls, BitSet done) {
+        long firstEnd = NEVER;
+        int limit = done.nextClearBit(0);
+        for (; limit < calls.size(); limit = done.nextClearBit(limit + 1)) {
+            LinearizableHistory<?>.Step call = calls.get(limit);
+            if (call.began >= firstEnd) break;
+            firstEnd = Math.min(firstEnd, call.ended);
         }
-    }
-
-    /** By their answers at first, then with the suspects shuffled, and the latest first in the end. */
-    private void prefer(int attempt) {
-        if (attempt == 0) calls.forEach(call -> call.rank = call.ended);
-        else if (attempt == BRIEF_ATTEMPTS) calls.forEach(call -> call.rank = -call.began);
-        else shuffleSuspects(Objects.requireNonNull(furthest), new SplittableRandom(attempt));
-    }
-
-    /** Gives a random instant to the last few writers of whatever the next calls did not find. */
-    private void shuffleSuspects(Position<S> stuck, SplittableRandom random) {
-        for (int i = stuck.done.nextClearBit(0);
-                i < Math.min(deepest, calls.size());
-                i = stuck.done.nextClearBit(i + 1)) {
-            Step misfit = calls.get(i);
-            if (!misfit.isAnswered() || misfit.fits(stuck.state)) continue;
-            calls.reversed().stream()
-                    .filter(call -> call.began < misfit.ended && call.mayHaveSpoilt(misfit, stuck.state))
-                    .limit(SUSPECTS)
-                    .forEach(call -> call.rank = random.nextLong(call.began, Math.min(call.ended, clock) + 1));
-        }
-    }
-
-    /** Whether the search ended with orders left to try, so that it has shown nothing. */
-    private boolean hasGivenUp() {
-        return deadEnds.size() == patience;
+        return firstEnd == NEVER ? 0 : limit;
     }
 
     private boolean explains(BitSet done, S state) {
-        // A call may come next only if it began before every other that is left had ended.
-        long firstEnd = NEVER;
-        int limit = done.nextClearBit(0);
-        for (; limit < calls.size() && calls.get(limit).began < firstEnd; limit = done.nextClearBit(limit + 1))
-            firstEnd = Math.min(firstEnd, calls.get(limit).ended);
-        if (firstEnd == NEVER) return true;
+        int limit = endOfChoices(calls, done);
+        if (limit == 0) return true;
         Position<S> position = new Position<>((BitSet) done.clone(), state);
         if (hasGivenUp() || !deadEnds.add(position)) return false;
         deepest = Math.max(deepest, limit);
@@ -176,13 +149,8 @@ public abstract class LinearizableHistory<S> {
         }
         if (!looked.equals(done)) return explains(looked, state);
 
-        List<Integer> choices = IntStream.iterate(
-                        done.nextClearBit(0), i -> i < calls.size(), i -> done.nextClearBit(i + 1))
-                .limit(limit - done.get(0, limit).cardinality())
-                .boxed()
-                .sorted(Comparator.comparingLong(i -> calls.get(i).rank))
-                .toList();
-        for (int i : choices) {
+        // The latest first: those that were never answered are the oldest, and the least likely.
+        for (int i = done.previousClearBit(limit - 1); i >= 0; i = done.previousClearBit(i - 1)) {
             Step call = calls.get(i);
             if (!call.onlyLooks()
                     && call.fits(state)
@@ -207,6 +175,11 @@ public abstract class LinearizableHistory<S> {
         return explained;
     }
 
+    /** Whether the search ended with orders left to try, so that it has shown nothing. */
+    private boolean hasGivenUp() {
+        return deadEnds.size() == MAX_DEAD_ENDS;
+    }
+
     /** What to call a failed search. */
     public final String verdict(String ifWrong) {
         return hasGivenUp() ? "the search for an order gave up" : ifWrong;
@@ -215,10 +188,11 @@ public abstract class LinearizableHistory<S> {
     /** The first few calls that were left at the furthest point that any order reached. */
     public final String whatIsLeft() {
         Position<S> at = Objects.requireNonNull(furthest);
-        return IntStream.iterate(at.done.nextClearBit(0), i -> i < calls.size(), i -> at.done.nextClearBit(i + 1))
-                .limit(12)
-                .mapToObj(i -> "\n    " + calls.get(i).describe(at.state))
-                .collect(Collectors.joining());
+        return (deadEnds.size() == MAX_DEAD_ENDS ? "the search gave up" : "")
+                + IntStream.iterate(at.done.nextClearBit(0), i -> i < calls.size(), i -> at.done.nextClearBit(i + 1))
+                        .limit(12)
+                        .mapToObj(i -> "\n    " + calls.get(i).describe(at.state))
+                        .collect(Collectors.joining());
     }
 
     /** The calls around the furthest point that any order reached. */

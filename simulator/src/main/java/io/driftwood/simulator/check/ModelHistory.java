@@ -36,8 +36,8 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         private final Memory before;
         private long[][] pages;
         private long digest;
-        private final BitSet read = new BitSet();
-        private final BitSet written = new BitSet();
+        final BitSet read = new BitSet();
+        final BitSet written = new BitSet();
 
         private Cells(Memory before) {
             this.before = before;
@@ -87,7 +87,6 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         private int settled;
 
         private boolean isUndone;
-        private final BitSet everWritten = new BitSet();
 
         private Call(String who) {
             this.who = who;
@@ -175,8 +174,24 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         Memory after(Memory state) {
             Cells cells = new Cells(state);
             run(cells);
-            everWritten.or(cells.written);
             return new Memory(cells.pages, cells.digest);
+        }
+
+        /** The cells that its first false condition reads. */
+        BitSet misread(Memory state) {
+            Cells cells = new Cells(state);
+            run(cells);
+            return cells.read;
+        }
+
+        /** What it would do if its conditions held. */
+        Cells changesAlone(Memory state) {
+            Cells cells = new Cells(state);
+            for (Line line : lines)
+                if (line.changes && !isUndone) {
+                    var _ = line.step.test(cells);
+                }
+            return cells;
         }
 
         @Override
@@ -196,12 +211,6 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
         }
 
         @Override
-        boolean mayHaveSpoilt(Step step, Memory state) {
-            Cells other = new Cells(state);
-            return !everWritten.isEmpty() && ((Call) step).run(other) >= 0 && everWritten.intersects(other.read);
-        }
-
-        @Override
         String describe(Memory state) {
             int wrong = run(new Cells(state));
             return wrong < 0 ? toString() : this + ", but not: " + lines.get(wrong).text;
@@ -217,6 +226,12 @@ public final class ModelHistory extends LinearizableHistory<ModelHistory.Memory>
 
     public ModelHistory() {
         super(new Memory(new long[0][], 0));
+    }
+
+    @Override
+    boolean findsAnOrderQuickly(List<Step> calls, BitSet done, Memory state) {
+        return BackjumpingSearch.findsAnOrder(
+                calls.stream().map(Call.class::cast).toList(), done, state);
     }
 
     /** Gives the first of so many cells that nothing has used. */

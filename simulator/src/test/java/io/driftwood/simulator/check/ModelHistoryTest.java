@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.check.ModelHistory.Call;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelHistoryTest {
     private static final int A = 0;
@@ -73,6 +75,20 @@ class ModelHistoryTest {
         assertTrue(history.isLinearizable());
         read(begin(), B, 0).answered();
         assertFalse(history.isLinearizable());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theOrderOfTwoWritesMayShowOnlyAfterManyOtherRaces(int last) {
+        for (int cell = 0; cell < 60; cell++) {
+            Call one = write(begin(), cell, 1);
+            Call two = write(begin(), cell, 2);
+            one.answered();
+            two.answered();
+        }
+        for (int cell = 0; cell < 60; cell++)
+            read(begin(), cell, cell % 2 == 0 ? last : 3 - last).answered();
+        assertTrue(history.isLinearizable());
     }
 
     @Test
