@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Findings;
@@ -128,6 +129,41 @@ class FoundingStepsTest {
         rig.failOver();
         assertEquals(3, Objects.requireNonNull(ask(FoundingPhase.PRUNE)).pruned());
         assertFalse(rig.leader.contains(blank));
+    }
+
+    @Test
+    void aForwarderToALostObjectIsPruned() {
+        long object = rig.allocate();
+        rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+        assertEquals(1, rig.acknowledgeMoves());
+        assertTrue(rig.leader.contains(object));
+        beginFounding();
+        take(FoundingPhase.DROP);
+        take(FoundingPhase.SETTLE);
+        assertEquals(1, take(FoundingPhase.PRUNE).pruned());
+        assertFalse(rig.leader.contains(object));
+    }
+
+    @Test
+    void aLostReferenceDoesNotKeepWhatHasItsSlotNow() {
+        long garbage = rig.allocate();
+        long lost = garbage + 1;
+        Writer save = new Writer();
+        new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.SAVE, 0).write(save);
+        rig.fromOtherShard(
+                MessageType.MOVE, save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(lost));
+        long holder = rig.leader.pins()[0];
+        ClusterMap map = rig.context.routes().map();
+        var salvaged = new Ancestry(1, 0, 0, false, new int[] {Rig.SHARD}, new int[0]);
+        rig.context.routes().update(map.withVersion(map.version() + 1).withAncestry(salvaged));
+        rig.failOver();
+        assertEquals(Refs.slot(garbage), Refs.slot(rig.leader.edges(holder)[0]));
+
+        rig.barrierOn(1);
+        rig.trace(1);
+        rig.command(new GcCommand.Sweep(1));
+        assertTrue(rig.leader.contains(holder));
+        assertFalse(rig.leader.contains(garbage));
     }
 
     @Test
