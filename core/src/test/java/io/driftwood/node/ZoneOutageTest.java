@@ -18,7 +18,9 @@ import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,11 +31,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ZoneOutageTest {
     private static final int NODES = 6;
 
-    private static TestCluster cluster(long seed) {
+    /** For each node that is down or cut off. */
+    private final Map<Integer, Long> awaySinceMs = new HashMap<>();
+
+    private TestCluster cluster(long seed) {
         return cluster(seed, VersionRange.SPOKEN);
     }
 
-    private static TestCluster cluster(long seed, VersionRange versions) {
+    private TestCluster cluster(long seed, VersionRange versions) {
         TestCluster cluster = new TestCluster(seed);
         cluster.versions = versions;
         cluster.settings = DirectorySettings.DEFAULT;
@@ -42,7 +47,8 @@ class ZoneOutageTest {
         return cluster;
     }
 
-    private static void start(TestCluster cluster, int... nodes) {
+    private void start(TestCluster cluster, int... nodes) {
+        for (int n : nodes) awaySinceMs.remove(n);
         for (int n : nodes)
             cluster.start(TestCluster.NAME, "n" + n, TestCluster.SEEDS, new Site("z" + n % 3, "", "host-" + n));
     }
@@ -51,16 +57,17 @@ class ZoneOutageTest {
         return IntStream.rangeClosed(1, NODES).filter(n -> n % 3 == zone).toArray();
     }
 
-    private static void kill(TestCluster cluster, int... nodes) {
+    private void kill(TestCluster cluster, int... nodes) {
+        for (int n : nodes) awaySinceMs.put(n, cluster.nowMs());
         for (int n : nodes) cluster.kill("n" + n);
     }
 
     /** Each ends in the instant that it says it may. */
-    private static void stop(TestCluster cluster, int... nodes) {
+    private void stop(TestCluster cluster, int... nodes) {
         stopWithin(5000, cluster, nodes);
     }
 
-    private static void stopWithin(int limitMs, TestCluster cluster, int... nodes) {
+    private void stopWithin(int limitMs, TestCluster cluster, int... nodes) {
         List<Integer> cleared = new ArrayList<>();
         for (int n : nodes)
             cluster.process("n" + n).schedule(0, () -> cluster.node("n" + n).stopGracefully(() -> cleared.add(n)));
@@ -72,7 +79,7 @@ class ZoneOutageTest {
         }
     }
 
-    private static void assertNoZoneHasAMajority(TestCluster cluster) {
+    private void assertNoZoneHasAMajority(TestCluster cluster) {
         for (ServerNode node : cluster.nodes()) {
             for (MemberStatus member : node.members()) {
                 if (isRepairedInTwoZones(cluster, node.map(), member.group())) continue;
@@ -88,17 +95,19 @@ class ZoneOutageTest {
     }
 
     /** One of those must have a majority of three. {@link #whileItsRepairIsHeldOffNoZoneEverHasAMajority} has no such group. */
-    private static boolean isRepairedInTwoZones(TestCluster cluster, ClusterMap map, int id) {
-        return cluster.nowMs() * MS > cluster.settings.graceNs()
-                && map.groups()
-                                .filter(group -> group.id() == id)
-                                .flatMapToInt(group -> IntStream.of(group.nodes()))
-                                .mapToObj(node -> Objects.requireNonNull(map.node(node))
-                                        .site()
-                                        .zone())
-                                .distinct()
-                                .count()
-                        == 2;
+    private boolean isRepairedInTwoZones(TestCluster cluster, ClusterMap map, int id) {
+        List<String> zones = map.groups()
+                .filter(group -> group.id() == id)
+                .flatMapToInt(group -> IntStream.of(group.nodes()))
+                .mapToObj(node -> Objects.requireNonNull(map.node(node)).site().zone())
+                .distinct()
+                .toList();
+        // A node's silence counts from its last heartbeat.
+        long dueMs = cluster.nowMs() - (cluster.settings.graceNs() - cluster.settings.heartbeatNs()) / MS;
+        return zones.size() == 2
+                && IntStream.rangeClosed(1, NODES)
+                        .filter(n -> !zones.contains("z" + n % 3))
+                        .allMatch(n -> awaySinceMs.getOrDefault(n, Long.MAX_VALUE) <= dueMs);
     }
 
     private static boolean isEveryGroupLed(TestCluster cluster) {
@@ -167,7 +176,7 @@ class ZoneOutageTest {
         }
     }
 
-    private static void restartEachBesideADeadZone(int seed, VersionRange versions) {
+    private void restartEachBesideADeadZone(int seed, VersionRange versions) {
         try (TestCluster cluster = cluster(seed, versions)) {
             restartEachBesideADeadZone(seed, cluster);
             start(cluster, zone(seed % 3));
@@ -176,7 +185,7 @@ class ZoneOutageTest {
         }
     }
 
-    private static void restartEachBesideADeadZone(int seed, TestCluster cluster) {
+    private void restartEachBesideADeadZone(int seed, TestCluster cluster) {
         kill(cluster, zone(seed % 3));
         cluster.run(seed % 2 * 3000L * MS);
         for (int i = 0; i < NODES; i++) {
@@ -197,6 +206,7 @@ class ZoneOutageTest {
                     .filter(n -> n % 3 != seed % 3)
                     .toArray();
             for (int away : zone(seed % 3)) for (int n : others) cluster.cut("n" + away, "n" + n);
+            for (int away : zone(seed % 3)) awaySinceMs.put(away, cluster.nowMs());
             cluster.run(seed % 2 * 3000L * MS);
             for (int i = 0; i < others.length; i++) {
                 int n = others[(i + seed / 3) % others.length];
@@ -272,7 +282,7 @@ class ZoneOutageTest {
         restartBesideAPause(seed, 25_000);
     }
 
-    private static void restartBesideAPause(int seed, int pauseMs) {
+    private void restartBesideAPause(int seed, int pauseMs) {
         try (TestCluster cluster = cluster(seed)) {
             kill(cluster, zone(seed % 3));
             cluster.run(4000 * MS);

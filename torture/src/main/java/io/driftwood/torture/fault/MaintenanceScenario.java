@@ -13,6 +13,9 @@ import java.util.function.Predicate;
 public record MaintenanceScenario(Testbed testbed, StatusPoller poller, Recorder recorder) {
     private static final long STEP_LIMIT_MS = 120_000;
 
+    /** A stop may take longer only if it has to wait for a member that is away. */
+    private static final int STOP_LIMIT_S = 10;
+
     public void perform() {
         Recorder.Entry scenario = recorder.begin(LoadNames.WATCH, "maintenance", "");
         restartInTurn();
@@ -30,7 +33,7 @@ public record MaintenanceScenario(Testbed testbed, StatusPoller poller, Recorder
                 .mapToLong(ClusterStatus.Node::incarnation)
                 .sum();
         Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "rolling-restart", node.name());
-        node.stop();
+        node.stopWithin(STOP_LIMIT_S);
         node.start();
         fault.done(0);
         await(

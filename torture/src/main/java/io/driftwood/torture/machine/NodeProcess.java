@@ -125,10 +125,14 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Asks it to stop, and kills it if it has not within the 30 s that the manual allows. */
     public void stop() {
+        stopWithin(30);
+    }
+
+    public void stopWithin(int seconds) {
         Process victim = process;
         if (victim == null) return;
         victim.destroy();
-        victim.onExit().completeOnTimeout(victim, 30, TimeUnit.SECONDS).join();
+        victim.onExit().completeOnTimeout(victim, seconds, TimeUnit.SECONDS).join();
         kill();
     }
 
