@@ -21,6 +21,7 @@ final class OutageCheck implements Cluster.CycleListener {
     private final Oracle oracle;
     private final FaultInjector.Absent absent;
     private final OpenReads reads;
+    private final int shardsAtFirst;
     private ReclamationCheck reclamation;
     private LongArrayList old = new LongArrayList();
     private long boundary;
@@ -41,6 +42,7 @@ final class OutageCheck implements Cluster.CycleListener {
         this.oracle = oracle;
         this.reads = reads;
         this.absent = absent;
+        this.shardsAtFirst = cluster.openShards().length;
         this.reclamation = new ReclamationCheck(world, oracle, "partial");
     }
 
@@ -55,7 +57,8 @@ final class OutageCheck implements Cluster.CycleListener {
         if (cycle.boundary().id() == cycle.cycle()) return;
         if (cycle.boundary().id() != boundary) {
             boundary = cycle.boundary().id();
-            if (++boundaries > MAX_BOUNDARIES)
+            // A shard that opens has no boundary, and so breaks one: journal/bugs/new-shard-ages-garbage.md.
+            if (++boundaries > MAX_BOUNDARIES + cluster.openShards().length - shardsAtFirst)
                 world.fail("boundaries keep breaking in a clean outage", cluster.describe());
             reclamation = new ReclamationCheck(world, oracle, "partial");
             old = shadows.objects();

@@ -26,6 +26,9 @@ public final class SeedRunner {
     /** Where both subjects are wanted, one seed in so many goes on to a run of collections. It shares no factor with the last. */
     private static final int COLLECTIONS_EVERY = 5;
 
+    /** Ten times the mean. */
+    private static final long LONG_RUN_EVENTS = 5_000_000;
+
     private static final int SEEDS_SHOWN = 8;
     private static final int ACCOUNT_LINES = 60;
     private static final long STACK_BYTES = 16 << 20;
@@ -101,6 +104,7 @@ public final class SeedRunner {
     private final Map<String, Long> counts = new TreeMap<>();
     private long runs;
     private long failed;
+    private long longRuns;
     private long events;
     private long virtualNs;
 
@@ -121,6 +125,11 @@ public final class SeedRunner {
         return counts.keySet().stream()
                 .filter(event -> counts.getOrDefault(event, 0L) == 0)
                 .toList();
+    }
+
+    /** A sound seed may be long. If many are, something wastes work, though too slowly for any one seed to show a spin. */
+    public synchronized long longRuns() {
+        return longRuns;
     }
 
     /** Returns whether every seed passed. It takes no more seeds once so many have failed. */
@@ -164,6 +173,7 @@ public final class SeedRunner {
     private synchronized long add(SeedResult result) {
         runs++;
         events += result.events();
+        if (result.events() > LONG_RUN_EVENTS) longRuns++;
         virtualNs += result.virtualNs();
         result.counts().forEach((event, times) -> counts.merge(event, times, Long::sum));
         InvariantViolation violation = result.violation();
@@ -179,6 +189,7 @@ public final class SeedRunner {
 
     private void summarize(double seconds, int threads) {
         counts.forEach((event, times) -> out.printf("%,14d  %s%n", times, event));
+        out.printf("%,14d  runs: of over %,d events%n", longRuns, LONG_RUN_EVENTS);
         failures.values().stream().map(TreeSet::first).min(Long::compare).ifPresent(seed -> replay(seed, Detail.NONE));
         failures.forEach((kind, seeds) -> out.printf(
                 "FAILED %,d: %s; seeds %s%n",

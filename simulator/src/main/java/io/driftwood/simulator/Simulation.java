@@ -4,6 +4,7 @@ import static io.driftwood.simulator.check.ReclamationCheck.PROMISED_CYCLES;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.node.ServerNode;
 import io.driftwood.shard.Shard;
 import io.driftwood.simulator.check.MoveCheck;
 import io.driftwood.simulator.check.Oracle;
@@ -26,7 +27,9 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -87,7 +90,9 @@ public final class Simulation {
                 && !plan.faults().contains(FaultKind.FOUNDING);
         upgrade = upgrades ? new UpgradeScene(world, net, new SeededRandom(~seed), cluster) : null;
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
-        collections = subject == Subject.COLLECTIONS ? new CollectionsWorkload(world, random.split(), workload) : null;
+        collections = subject == Subject.COLLECTIONS
+                ? new CollectionsWorkload(world, random.split(), workload, plan.tuning())
+                : null;
         oracle = new Oracle(world, shadows, workload);
         injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
         oracle.tapSweeps(this::sweeping);
@@ -196,7 +201,7 @@ public final class Simulation {
         if (world.violation() != null) return;
         world.log("EVERYTHING HEALS");
         injector.heal();
-        await("the cluster does not repair itself", injector::isRepaired);
+        await("the cluster does not repair itself", injector::isRepaired, longestReplayNs());
         await("programs do not rejoin or expire", this::evictTheDead);
     }
 
@@ -266,6 +271,23 @@ public final class Simulation {
         heal();
     }
 
+    /** Logs grow while a scene waits for the scrubber. After its power cut, a follower may stay far behind until it has to lead. */
+    private LongSupplier longestReplayNs() {
+        Map<Machine, ReplayClock> clocks = new LinkedHashMap<>();
+        for (Machine machine : cluster.machines())
+            clocks.put(machine, new ReplayClock(plan.tuning().diskNs()));
+        return () -> {
+            clocks.forEach((machine, clock) -> {
+                ServerNode node = machine.node();
+                if (node != null) clock.look(node.members(), LOOK_EVERY_NS);
+            });
+            return clocks.values().stream()
+                    .mapToLong(ReplayClock::replayedNs)
+                    .max()
+                    .orElse(0);
+        };
+    }
+
     private void stopBesideAnAbsence() {
         await("the cluster does not repair itself", injector::isRepaired);
         if (world.violation() == null) injector.stopScenes().playOne();
@@ -289,8 +311,9 @@ public final class Simulation {
     private void halfCut(FaultKind kind, String lost) {
         if (world.violation() != null || workload.programs().isEmpty()) return;
         SimulatedProgram program = injector.anyProgram();
-        // N6 takes a third party that both know of. The one node that the cut leaves may have only just joined.
-        await("a node does not join", cluster::listsEveryMachine);
+        // N6 takes a third party that both know of. The one node that the cut leaves may have only just joined, after a
+        // salvage.
+        if (cluster.salvages() > 0) await("a node does not join", cluster::listsEveryMachine);
         await("a program does not learn the map", () -> program.hasEnded() || program.knows(cluster.map()));
         HalfCutCheck watch = new HalfCutCheck(world, net, shadows, oracle, program);
         await("a call never ends", watch::isReady);
@@ -305,7 +328,7 @@ public final class Simulation {
     /** N6, between two nodes. */
     private void cutOneLink() {
         // After a salvage a group may have only two members for a while, and can't do without the link between those.
-        await("a group stays short of members", cluster::hasThreeMembersEverywhere);
+        if (cluster.salvages() > 0) await("a group stays short of members", cluster::hasThreeMembersEverywhere);
         if (world.violation() != null || !injector.beginLinkCut()) return;
         world.log("ONE LINK IS CUT");
         collectUnderLoad("cycles stop for one cut link");

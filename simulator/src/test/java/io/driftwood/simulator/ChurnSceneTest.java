@@ -57,6 +57,9 @@ class ChurnSceneTest {
     private final Oracle oracle = new Oracle(world, shadows, workload);
     private final Map<Integer, Long> killedAtNs = new TreeMap<>();
 
+    /** Among 1,000 nodes the coordinator's turn would come once in half an hour or more. */
+    private int coordinatorLifeSeconds = 300;
+
     @AfterEach
     void close() {
         cluster.close();
@@ -71,6 +74,12 @@ class ChurnSceneTest {
     @Test
     void andWhileProgramsKeepDying() {
         play(600, false, true);
+    }
+
+    @Test
+    void andWithBothThoughTheCoordinatorRestartsAsOftenAsAnyNode() {
+        coordinatorLifeSeconds = 5 * NODES;
+        play(600, true, true);
     }
 
     @Test
@@ -124,9 +133,8 @@ class ChurnSceneTest {
                 .orElseThrow();
     }
 
-    /** Among 1,000 nodes the coordinator's turn would come once in half an hour or more. Here it comes every five minutes. */
     private Machine nextToRestart(int second) {
-        if (second % 300 == 0) return Objects.requireNonNull(cluster.leaderOf(Refs.DIRECTORY));
+        if (second % coordinatorLifeSeconds == 0) return Objects.requireNonNull(cluster.leaderOf(Refs.DIRECTORY));
         List<Machine> others = new ArrayList<>(cluster.machines());
         others.removeAll(cluster.membersOf(Refs.DIRECTORY));
         return others.get(second / 5 % others.size());

@@ -135,6 +135,18 @@ class GarbageInAnOutageTest extends ThreeNodeCase {
         assertEquals(0, garbageLeftAfterRestartOf(true), "objects left after five partial cycles");
     }
 
+    @Test
+    @KnownBug("new-shard-ages-garbage")
+    void andThoughANodeJoins() {
+        beginOutage();
+        IntStream.range(0, LIVE).forEach(this::replace);
+        cluster.addMachine();
+        assertTrue(world.runUntil(() -> cluster.openShards().length == 4, 60 * SECOND));
+        for (int place = 0; place < LIVE; place++) await(held.setRef(book, place, null));
+        for (int cycle = 0; cycle < 5; cycle++) collect();
+        assertEquals(0, stored(), "objects left after five partial cycles");
+    }
+
     private int garbageLeftAfterRestartOf(boolean coordinator) {
         beginOutage();
         IntStream.range(0, LIVE).forEach(this::replace);

@@ -32,6 +32,7 @@ class SimulationTest {
         SeedRunner swarm = new SeedRunner(Set.of(Subject.OBJECTS), ALL, out);
         assertTrue(swarm.explore(1, 1000, threads, 1), this::printed);
         assertEquals(List.of(), swarm.unexercised());
+        assertTrue(swarm.longRuns() <= 10, this::printed);
     }
 
     @Test

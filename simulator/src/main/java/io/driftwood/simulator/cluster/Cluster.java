@@ -256,7 +256,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public boolean hasThreeMembersEverywhere() {
-        return groups().allMatch(group -> membersOf(group).size() >= 3) && (salvages() == 0 || isRepaired());
+        return groups().allMatch(group -> membersOf(group).size() >= 3) && isRepaired();
     }
 
     /** Whether the coordinator counts on no node that is gone for good. */

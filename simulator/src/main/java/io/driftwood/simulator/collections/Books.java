@@ -12,6 +12,10 @@ final class Books {
     private static final int TURNS_AT_FULL_PACE = 150;
 
     final World world;
+
+    /** Whether the seed has given the nodes a tiny memory budget. */
+    final boolean areBuffersScarce;
+
     final ModelHistory history = new ModelHistory();
 
     /** The ids of the records that the last reading found. */
@@ -24,7 +28,8 @@ final class Books {
     private long stamps;
     private long turns;
 
-    Books(World world) {
+    Books(World world, boolean areBuffersScarce) {
+        this.areBuffersScarce = areBuffersScarce;
         this.world = world;
     }
 

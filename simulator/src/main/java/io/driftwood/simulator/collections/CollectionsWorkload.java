@@ -4,6 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 
 import io.driftwood.simulator.check.Oracle;
 import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.workload.SimulatedProgram;
 import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.SeededRandom;
@@ -28,12 +29,12 @@ public final class CollectionsWorkload implements AutoCloseable {
     private boolean isAudited;
 
     /** @param host starts the programs, and shows them to the faults. It must play no games of its own */
-    public CollectionsWorkload(World world, SeededRandom random, Workload host) {
+    public CollectionsWorkload(World world, SeededRandom random, Workload host, Tuning tuning) {
         this.world = world;
         this.random = random;
         this.host = host;
         plan = CollectionsPlan.draw(random);
-        books = new Books(world);
+        books = new Books(world, tuning.budgetBytes() < Tuning.PRODUCTION.budgetBytes());
         world.after(0, this::replaceTheEnded);
     }
 

@@ -31,8 +31,8 @@ final class Player {
     /** For the turns that may go through many keys, whatever the program's own deadline is. */
     private static final Duration LONG_DEADLINE = Duration.ofSeconds(8);
 
-    /** An audit that runs out of time begins again, so one attempt may as well have most of the simulation's patience. */
-    private static final Duration AUDIT_DEADLINE = Duration.ofSeconds(35);
+    /** Where nodes drop reads for want of room. An audit that runs out of time begins again, so one attempt has most of the simulation's patience. */
+    private static final Duration STARVED_AUDIT_DEADLINE = Duration.ofSeconds(35);
 
     private static final int THROW_PERCENT = 10;
 
@@ -128,7 +128,8 @@ final class Player {
         try {
             Schema types = declare();
             try (TypedScope scope = audits || random.chance(40)
-                    ? types.in(program.heap().scope(audits ? AUDIT_DEADLINE : LONG_DEADLINE))
+                    ? types.in(program.heap()
+                            .scope(audits && books.areBuffersScarce ? STARVED_AUDIT_DEADLINE : LONG_DEADLINE))
                     : types.scope()) {
                 turn = new Turn(books, program, types, scope, random, suspects);
                 turn.audits = audits;
