@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -326,10 +327,25 @@ final class Engine implements Actor {
     }
 
     <T> T await(CompletableFuture<T> future) {
+        return await(future, Engine::failAsSent);
+    }
+
+    /** For a transaction's body, which has had no effect yet. The future may be the program's own, so only the wait is failed. */
+    <T> T awaitInBody(CompletableFuture<T> future) {
+        return await(future, (awaited, why) -> {
+            throw CallFuture.exception(why.withNoEffect());
+        });
+    }
+
+    static void failAsSent(CompletableFuture<?> call, CallFailure why) {
+        call.completeExceptionally(CallFuture.exception(why.afterSending()));
+    }
+
+    private <T> T await(CompletableFuture<T> future, BiConsumer<CompletableFuture<?>, CallFailure> ifLost) {
         Object blockingCall = BlockingCalls.started();
         if (block != null && !future.isDone()) block.accept(future);
         // This saves the wrapper that join would throw, and its stack trace.
-        if (waiters.await(future, call -> lookAfter(call, blockingCall)) instanceof DriftwoodException failure)
+        if (waiters.await(future, call -> lookAfter(call, blockingCall, ifLost)) instanceof DriftwoodException failure)
             throw failure.inThisThread();
         try {
             return future.join();
@@ -339,7 +355,10 @@ final class Engine implements Actor {
     }
 
     /** Now and then, on a thread that waits for the call. Its end may be behind blocked callbacks, or have been lost to a full heap. */
-    void lookAfter(CompletableFuture<?> call, @Nullable Object blockingCall) {
+    void lookAfter(
+            CompletableFuture<?> call,
+            @Nullable Object blockingCall,
+            BiConsumer<CompletableFuture<?>, CallFailure> ifLost) {
         // A step that uses a channel is on the first loop, whichever the caller's is.
         for (Engine each : all.members())
             if (each.ownLoop != null)
@@ -347,8 +366,7 @@ final class Engine implements Actor {
                         || (blockingCall != null
                                 && callback instanceof CallFuture<?> step
                                 && step.blockingCall == blockingCall));
-        if (isPastItsLastOutcomes())
-            call.completeExceptionally(CallFuture.exception(whyStopped().afterSending()));
+        if (isPastItsLastOutcomes() && !call.isDone()) ifLost.accept(call, whyStopped());
     }
 
     /** An expiry alone does not count, since what a caller waits for may go on with the next program. */

@@ -42,7 +42,8 @@ abstract class ReceiveCall<R> implements Receive {
     /** An interrupt cancels the call. If a message has come first, that is returned, and the interrupt is kept for later. */
     static <R> R await(Engine engine, CompletableFuture<R> call) throws InterruptedException {
         Object blockingCall = BlockingCalls.started();
-        Waiter.awaitAlone(call, () -> call.cancel(false), awaited -> engine.lookAfter(awaited, blockingCall));
+        Waiter.awaitAlone(
+                call, () -> call.cancel(false), awaited -> engine.lookAfter(awaited, blockingCall, Engine::failAsSent));
         if (call.isCancelled() && Thread.interrupted()) throw new InterruptedException();
         return engine.await(call);
     }

@@ -520,7 +520,7 @@ public final class Transaction {
     /** Waits for one of this transaction's futures, and throws what a blocking call would. */
     public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
         engine.checkMayBlock();
-        return engine.await(future);
+        return engine.awaitInBody(future);
     }
 
     private long timeLeftNs() {

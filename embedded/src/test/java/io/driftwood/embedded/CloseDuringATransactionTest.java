@@ -2,13 +2,14 @@ package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CloseDuringATransactionTest {
     @Test
-    @KnownBug("close-makes-read-unknown")
     void aReadOnlyOneThatAwaitsTheProgramsOwnFutureIsNotUnknown(EmbeddedCluster cluster) {
         Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofSeconds(30)));
         Scope scope = heap.scope();
@@ -34,5 +34,21 @@ class CloseDuringATransactionTest {
         } catch (ClosedException closed) {
             assertFalse(closed.mayHaveTakenEffect(), closed::toString);
         }
+    }
+
+    @Test
+    void thatFutureIsLeftAsItWasAndAnInterruptIsKept(EmbeddedCluster cluster) {
+        Driftwood heap = cluster.connect();
+        CompletableFuture<Long> own = new CompletableFuture<>();
+        ClosedException closed = assertThrows(
+                ClosedException.class,
+                () -> heap.scope().transact(tx -> {
+                    heap.close();
+                    Thread.currentThread().interrupt();
+                    return tx.await(own);
+                }));
+        assertTrue(Thread.interrupted());
+        assertFalse(own.isDone());
+        assertFalse(closed.mayHaveTakenEffect());
     }
 }

@@ -105,15 +105,18 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     public boolean block() {
         boolean interrupted = false;
         long beganNs = System.nanoTime();
-        while (!woken) {
-            long waitedNs = System.nanoTime() - beganNs;
-            if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) break;
-            LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS, patienceNs - waitedNs));
-            if (!Thread.interrupted() || interrupted) continue;
-            interrupted = true;
-            onInterrupt.run();
+        try {
+            while (!woken) {
+                long waitedNs = System.nanoTime() - beganNs;
+                if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) break;
+                LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS, patienceNs - waitedNs));
+                if (!Thread.interrupted() || interrupted) continue;
+                interrupted = true;
+                onInterrupt.run();
+            }
+        } finally {
+            if (interrupted) thread.interrupt();
         }
-        if (interrupted) thread.interrupt();
         return true;
     }
 

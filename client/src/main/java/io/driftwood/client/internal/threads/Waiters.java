@@ -57,7 +57,7 @@ public final class Waiters {
         wokeNs = loop.nanoTime() - LATELY_NS;
     }
 
-    /** Blocks until the future is done. Returns what it failed with, or null. A long wait runs the task now and then. */
+    /** Blocks until the future is done. Returns what it failed with, or null. A long wait runs the task now and then, and ends if that throws. */
     public <T> @Nullable Throwable await(CompletableFuture<T> future, Consumer<CompletableFuture<?>> lookAfter) {
         Waiter<T> waiter = new Waiter<>(future, answered);
         waiter.lookAfter = lookAfter;
