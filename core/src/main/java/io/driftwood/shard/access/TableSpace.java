@@ -37,7 +37,11 @@ public final class TableSpace {
         }
 
         public RequestFailure full() {
-            return new RequestFailure(Outcome.BUSY, "its share of its nodes' memory has no room for more " + rows);
+            return new RequestFailure(Outcome.BUSY, whyFull());
+        }
+
+        String whyFull() {
+            return "its share of its nodes' memory has no room for more " + rows;
         }
     }
 
@@ -65,8 +69,13 @@ public final class TableSpace {
     }
 
     /** What each table can count on. */
-    long ownBytes() {
+    private long ownBytes() {
         return limitBytes / OWN_PART;
+    }
+
+    /** Whether a transaction with so many locks, or such a claim, may stand outside the share, and takes turns to do so (X9). */
+    boolean isLarge(long bytes) {
+        return bytes > ownBytes();
     }
 
     /** An empty table takes any one row, since no wait would make more room for it. */
