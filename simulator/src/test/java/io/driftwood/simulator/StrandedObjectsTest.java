@@ -162,7 +162,6 @@ class StrandedObjectsTest {
     }
 
     @Test
-    @KnownBug("create-near-former-stop")
     void aTransactionCreatesNearAnObjectThatOnlyPassedThroughIt() {
         Ref object = passerBy();
         learnThatItIsSilent();

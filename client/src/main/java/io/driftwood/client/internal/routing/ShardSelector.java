@@ -142,7 +142,11 @@ public final class ShardSelector {
     }
 
     private boolean isUsable(int shard) {
-        return isOpen.get(shard) && locators.silentNs(shard) < LONGER_THAN_AN_ELECTION_NS;
+        return isOpen.get(shard) && !isOutOfReach(shard);
+    }
+
+    public boolean isOutOfReach(int shard) {
+        return locators.silentNs(shard) >= LONGER_THAN_AN_ELECTION_NS;
     }
 
     /** Says why {@link #choose} found nothing for a call that began then, and asks for a newer map in case that is why. */

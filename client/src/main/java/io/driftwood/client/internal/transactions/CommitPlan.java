@@ -11,8 +11,10 @@ import io.driftwood.wire.SizeClasses;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,6 +47,9 @@ final class CommitPlan {
     /** A place for which the map has no shard. */
     @Nullable
     Where unplaced;
+
+    /** T8: the new objects' neighbours that had migrated to a shard which is now out of reach. They may have moved on. */
+    Set<Long> neighboursToSeek = Set.of();
 
     int home = ShardSelector.NONE;
     /** Where new objects go unless they have a place. It would be the home if the transaction used no channel. */
@@ -192,6 +197,7 @@ final class CommitPlan {
                 shards[name] = choose(anywhere);
             } else if (place.kind() == Where.Kind.NEAR || place.kind() == Where.Kind.PREFERRED) {
                 shards[name] = orRoomier(selector.choose(place));
+                if (place.kind() == Where.Kind.NEAR) noteNeighbour(place.value(), shards[name]);
             } else {
                 shards[name] = selector.choose(place);
             }
@@ -200,6 +206,13 @@ final class CommitPlan {
             home = either(home, shards[name]);
         }
         return null;
+    }
+
+    private void noteNeighbour(long neighbour, int shard) {
+        long location = forwarding.locationOf(neighbour);
+        if (location == neighbour || Refs.shard(location) != shard || !selector.isOutOfReach(shard)) return;
+        if (neighboursToSeek.isEmpty()) neighboursToSeek = new LinkedHashSet<>();
+        neighboursToSeek.add(neighbour);
     }
 
     /** A message must be on its channel's shard, and its parts go with it. Returns the names of both. */

@@ -213,8 +213,10 @@ public final class Committer {
             mayPost = posting;
             CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost);
             if (wrong != null) failed(wrong);
-            else if (plan.unplaced == null) takeBlanks();
-            else dispatcher.awaitPlace(plan.unplaced, deadlineNs, this::placed, this::failed);
+            else if (plan.unplaced != null)
+                dispatcher.awaitPlace(plan.unplaced, deadlineNs, this::placed, this::failed);
+            else if (plan.neighboursToSeek.isEmpty()) takeBlanks();
+            else dispatcher.locateAll(plan.neighboursToSeek, deadlineNs, new Located());
         }
 
         private void placed() {
