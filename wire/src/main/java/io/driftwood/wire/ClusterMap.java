@@ -415,18 +415,27 @@ public record ClusterMap(
     }
 
     public static ClusterMap read(Reader in) {
-        int protocol;
+        long cluster = in.i64();
+        long version = in.i64();
+        List<NodeEntry> nodes = in.list(NodeEntry::read);
+        ShardEntry directory = ShardEntry.read(in);
+        List<ShardEntry> shards = in.list(ShardEntry::read);
+        int rootShard = in.u16();
+        int highestNode = in.i32();
+        int highestShard = in.u16();
+        Ancestry ancestry = Ancestry.read(in);
+        int protocol = in.u16();
         return new ClusterMap(
-                in.i64(),
-                in.i64(),
-                in.list(NodeEntry::read),
-                ShardEntry.read(in),
-                in.list(ShardEntry::read),
-                in.u16(),
-                in.i32(),
-                in.u16(),
-                Ancestry.read(in),
-                protocol = in.u16(),
+                cluster,
+                version,
+                nodes,
+                directory,
+                shards,
+                rootShard,
+                highestNode,
+                highestShard,
+                ancestry,
+                protocol,
                 protocol >= 10 && in.bool(),
                 protocol >= 10 ? ForgottenNodes.read(in) : ForgottenNodes.NONE);
     }
