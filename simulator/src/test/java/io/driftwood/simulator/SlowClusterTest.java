@@ -123,6 +123,20 @@ class SlowClusterTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} writes a second")
+    @ValueSource(ints = {3000, 30_000})
+    void norAreTheCallsThatGatherWhileEveryDiskStalls(int perSecond) {
+        try (var scene = new ContentionScene(CELLS, 200 * US, 1)) {
+            slowDisks(scene, 1);
+            List<Calls> all = probe(scene, 1, perSecond);
+            slowDisks(scene, 500);
+            scene.world.runFor(10 * MS);
+            slowDisks(scene, 1);
+            scene.runFor(1);
+            assertEquals(0, failed(all), all::toString);
+        }
+    }
+
     private static Calls writes(ContentionScene scene, int valueBytes, int deadlineSeconds) {
         scene.world.allowEvents(Long.MAX_VALUE);
         AsyncScope heap =
