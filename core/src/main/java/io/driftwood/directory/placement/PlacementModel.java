@@ -264,11 +264,18 @@ final class PlacementModel {
             int sharing = 0;
             for (NodeModel member : members) {
                 if (member == replaced) continue;
-                if (member.zone == node.zone) sharing += 1 << 16;
-                if (member.rack == node.rack) sharing += 1 << 8;
+                if (member.zone == node.zone || shareUnlabelled(member, node, Site.Level.ZONE)) sharing += 1 << 16;
+                if (member.rack == node.rack || shareUnlabelled(member, node, Site.Level.RACK)) sharing += 1 << 8;
                 if (member.host == node.host) sharing++;
             }
             return sharing;
+        }
+
+        /** A host is in one rack and one zone, even if a node on it has not been told which. */
+        private static boolean shareUnlabelled(NodeModel one, NodeModel other, Site.Level level) {
+            return one.host == other.host
+                    && (one.entry.site().label(level).isEmpty()
+                            || other.entry.site().label(level).isEmpty());
         }
 
         /** The member that shares the most with the others. */
