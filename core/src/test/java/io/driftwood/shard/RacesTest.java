@@ -143,6 +143,24 @@ class RacesTest {
     }
 
     @Test
+    void q2ANewObjectIsKeptByAnOldOneThatOnlyAnAbsentProgramMayHold() {
+        OutageBoundary boundary = new OutageBoundary(1, new int[0], new int[] {9});
+        int[] shards = {Rig.SHARD, Rig.OTHER_SHARD};
+        long old = rig.allocate(Refs.NULL);
+        rig.command(new GcCommand.BarrierOn(1, boundary, shards));
+        rig.trace(1);
+        rig.command(new GcCommand.Sweep(1));
+        long linked = rig.allocate();
+        long unlinked = rig.allocate();
+        rig.setRef(old, 0, linked);
+        rig.command(new GcCommand.BarrierOn(2, boundary, shards));
+        rig.trace(2);
+        sweep(2);
+        assertTrue(rig.leader.contains(linked));
+        assertFalse(rig.leader.contains(unlinked));
+    }
+
+    @Test
     void q2AStaleEdgeInOldGarbageKeepsNoNewObject() {
         OutageBoundary boundary = new OutageBoundary(1, new int[0], new int[] {9});
         int[] shards = {Rig.SHARD, Rig.OTHER_SHARD};
