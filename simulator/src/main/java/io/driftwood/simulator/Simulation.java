@@ -4,7 +4,6 @@ import static io.driftwood.simulator.check.ReclamationCheck.PROMISED_CYCLES;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
-import io.driftwood.node.ServerNode;
 import io.driftwood.shard.Shard;
 import io.driftwood.simulator.check.MoveCheck;
 import io.driftwood.simulator.check.Oracle;
@@ -27,9 +26,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -201,7 +198,7 @@ public final class Simulation {
         if (world.violation() != null) return;
         world.log("EVERYTHING HEALS");
         injector.heal();
-        await("the cluster does not repair itself", injector::isRepaired, longestReplayNs());
+        await("the cluster does not repair itself", injector::isRepaired);
         await("programs do not rejoin or expire", this::evictTheDead);
     }
 
@@ -269,23 +266,6 @@ public final class Simulation {
         await("the cluster does not repair itself", injector::isRepaired);
         if (world.violation() == null) injector.diskScenes().playOneOf(scenes);
         heal();
-    }
-
-    /** Logs grow while a scene waits for the scrubber. After its power cut, a follower may stay far behind until it has to lead. */
-    private LongSupplier longestReplayNs() {
-        Map<Machine, ReplayClock> clocks = new LinkedHashMap<>();
-        for (Machine machine : cluster.machines())
-            clocks.put(machine, new ReplayClock(plan.tuning().diskNs()));
-        return () -> {
-            clocks.forEach((machine, clock) -> {
-                ServerNode node = machine.node();
-                if (node != null) clock.look(node.members(), LOOK_EVERY_NS);
-            });
-            return clocks.values().stream()
-                    .mapToLong(ReplayClock::replayedNs)
-                    .max()
-                    .orElse(0);
-        };
     }
 
     private void stopBesideAnAbsence() {
