@@ -249,7 +249,8 @@ public final class NodeLiveness implements NodeObservations {
     }
 
     public long graceNs() {
-        return settings.graceNs() * (massSilence ? MASS_SILENCE_GRACE_PERIODS : 1);
+        int periods = massSilence ? MASS_SILENCE_GRACE_PERIODS : 1;
+        return Math.min(settings.graceNs(), Long.MAX_VALUE / periods) * periods;
     }
 
     @Nullable
