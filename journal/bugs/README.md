@@ -366,7 +366,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [client-closed-by-brief-shortage](client-closed-by-brief-shortage.md) | a moment's shortage of memory closed a client for good | fixed |
 | [client-dead-after-oom](client-dead-after-oom.md) | a full Java heap left calls and `close` waiting for ever | fixed |
 | [close-loses-cancelled-ticket](close-loses-cancelled-ticket.md) | a client closed before it had put a ticket back | fixed |
-| [close-makes-read-unknown](close-makes-read-unknown.md) | a read-only transaction says that it may have taken effect after a close | **open** |
+| [close-makes-read-unknown](close-makes-read-unknown.md) | a read-only transaction says that it may have taken effect after a close | fixed |
 | [combined-receive-is-acknowledged](combined-receive-is-acknowledged.md) | a commit acknowledged a message whose stage was skipped | fixed |
 | [comment-changes-placement](comment-changes-placement.md) | two forms of comment changed a node's labels in silence | fixed |
 | [commit-hangs-behind-late-sends](commit-hangs-behind-late-sends.md) | transactions behind late sends never ended | fixed |
@@ -381,7 +381,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [costly-frame-deposes-leader](costly-frame-deposes-leader.md) | one frame of calls that have just become costly can cost an election | **open** |
 | [crash-after-zone-and-coordinator](crash-after-zone-and-coordinator.md) | each new coordinator began a dead zone's grace period afresh | fixed |
 | [crash-beside-stopped-node](crash-beside-stopped-node.md) | a crash beside a dead zone and a stopped node leaves shards waiting for the zone | fixed |
-| [create-near-former-stop](create-near-former-stop.md) | a transaction cannot create near an object while a shard that the object has left is down | **open** |
+| [create-near-former-stop](create-near-former-stop.md) | a transaction cannot create near an object while a shard that the object has left is down | fixed |
 | [dead-channels-take-all-client-room](dead-channels-take-all-client-room.md) | sends to many channels of a dead shard got all large calls refused | fixed |
 | [dead-consumer-keeps-room](dead-consumer-keeps-room.md) | a killed consumer's leases kept a channel full | fixed |
 | [dead-home-fills-participant](dead-home-fills-participant.md) | doomed transactions took all of a healthy shard's places | fixed |
@@ -403,6 +403,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [embedded-test-in-child-context](embedded-test-in-child-context.md) | a child context's bean sent a Spring test to the real cluster | fixed |
 | [embedded-test-reaches-real-cluster](embedded-test-reaches-real-cluster.md) | a trailing space sent a Spring test to the real cluster | fixed |
 | [embedded-test-under-parent-context](embedded-test-under-parent-context.md) | a parent context's bean sent a Spring test to the real cluster | fixed |
+| [endless-grace-overflows](endless-grace-overflows.md) | with a `grace` of decades, a mass silence made nodes dead at once | fixed |
 | [endless-lease-overflows](endless-lease-overflows.md) | an endless lease threw `ArithmeticException` | fixed |
 | [example-inbox-dies](example-inbox-dies.md) | two large scans killed the example's worker for good | fixed |
 | [example-never-retries-scan](example-never-retries-scan.md) | the example set aside a repeated scan without trying it | fixed |
@@ -424,6 +425,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [full-node-never-returns](full-node-never-returns.md) | a node whose disk was too small stays out of its groups after the heap has shrunk | fixed |
 | [full-tables-moved](full-tables-moved.md) | a node can exit when it is sent many shards whose tables are over its share | fixed |
 | [get-shows-other-bytes](get-shows-other-bytes.md) | `get` showed a value's tag and length among its bytes | fixed |
+| [hand-over-waits-for-replay](hand-over-waits-for-replay.md) | a leader that was still replaying its log could not hand over | fixed |
 | [held-records-fill-heap-again](held-records-fill-heap-again.md) | small records that were not all numbers filled the Java heap | fixed |
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
@@ -431,21 +433,27 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [large-transactions-refuse-each-other](large-transactions-refuse-each-other.md) | large transactions that share no object are refused on crowded nodes | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
 | [large-value-not-updated](large-value-not-updated.md) | update and load could not replace a mutable value of 1.7 MB | fixed |
+| [large-watches-rerun-when-idle](large-watches-rerun-when-idle.md) | hundreds of large watches ran their queries again and again, though nothing changed | open |
+| [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | open |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
+| [late-command-undoes-a-later-one](late-command-undoes-a-later-one.md) | a copy of an operator's command that came late undid the next command | fixed |
 | [late-hand-over-voids-pledges](late-hand-over-voids-pledges.md) | a failed election leaves two stopped nodes waiting for a dead zone | **open** |
 | [late-offload-thread](late-offload-thread.md) | a shortage of threads could end a running node | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [latin1-directory-refused](latin1-directory-refused.md) | a node would not start on a directory whose name is not UTF-8 | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
+| [leaver-not-taken-back](leaver-not-taken-back.md) | a move's source that restarts never votes again | open |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
 | [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
-| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | **open** |
+| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | fixed |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
+| [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
+| [lost-page-stops-list](lost-page-stops-list.md) | after a salvage had lost a list's last page, nothing could be added to it | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
 | [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | fixed |
 | [meta-annotation-finds-no-cluster](meta-annotation-finds-no-cluster.md) | `@WithDriftwood` failed on an annotation of the user's own | fixed |
@@ -455,6 +463,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [narrowing-later-version-admitted](narrowing-later-version-admitted.md) | a later version that narrowed a number was taken for an older one | fixed |
 | [nested-key-stops-older-writer](nested-key-stops-older-writer.md) | an index on a nested record that had gained a component failed an older program's puts | fixed |
 | [new-handles-cannot-be-hashed](new-handles-cannot-be-hashed.md) | a transaction could not put its new objects in a set | fixed |
+| [new-shard-ages-garbage](new-shard-ages-garbage.md) | a shard that opens during an outage makes all objects old again | open |
 | [newer-constant-stops-removal](newer-constant-stops-removal.md) | an older program could not remove an indexed entry that it could not read | **open** |
 | [no-pledge-with-long-election](no-pledge-with-long-election.md) | a stop ended before its pledges were due | fixed |
 | [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |
@@ -483,6 +492,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [received-record-wipes-newer-fields](received-record-wipes-newer-fields.md) | an older program's message, stored over a value, wiped that value's newer fields | fixed |
 | [record-cannot-become-sealed](record-cannot-become-sealed.md) | a nested record could not be made one of a sealed interface's | fixed |
 | [refused-receive-is-acknowledged](refused-receive-is-acknowledged.md) | a commit acknowledged a message whose typed receive had thrown | fixed |
+| [rekeyed-float-loses-digits](rekeyed-float-loses-digits.md) | an older program rounded a number by moving it to another key | fixed |
 | [removed-entry-still-found](removed-entry-still-found.md) | a search returned an entry of an empty map | fixed |
 | [repair-fills-a-healthy-node](repair-fills-a-healthy-node.md) | a repair filled the disk of the node that it was sent to | fixed |
 | [repaired-index-still-searched](repaired-index-still-searched.md) | a program went on searching a damaged index after it had been dropped | fixed |
@@ -490,9 +500,9 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [replica-that-fits-not-loaded](replica-that-fits-not-loaded.md) | a node with several loops and a little less memory waits 30 s to load a replica that fits | fixed |
 | [report-pauses-program](report-pauses-program.md) | a report of millions of handles makes enough garbage to pause the program's JVM | **open** |
 | [requeue-reorders-only-consumer](requeue-reorders-only-consumer.md) | a consumer that stopped at an unreadable message left the queue out of order | fixed |
-| [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | **open** |
+| [reserve-lost-to-other-writer](reserve-lost-to-other-writer.md) | nodes give their reserve of disk away to other software, and then take no write | fixed |
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
-| [restart-as-a-move-ends](restart-as-a-move-ends.md) | a graceful restart in a move's last step leaves its shard waiting for a dead zone | **open** |
+| [restart-as-a-move-ends](restart-as-a-move-ends.md) | a graceful restart in a move's last step leaves its shard waiting for a dead zone | fixed |
 | [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
 | [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart leaves its shard waiting for a dead zone | **open** |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
@@ -513,18 +523,19 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
-| [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
 | [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
+| [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
-| [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | **open** |
+| [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | fixed |
 | [sound-links-called-down](sound-links-called-down.md) | relay groups fell apart in a large cluster, and `status` called sound links down | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
 | [sponsor-restarts](sponsor-restarts.md) | two graceful restarts beside a dead zone left the directory with no leader | fixed |
 | [staggered-stop-refused](staggered-stop-refused.md) | `convert` refuses sound old data whose nodes were stopped seconds apart | accepted |
 | [stale-read-throws-bad-argument](stale-read-throws-bad-argument.md) | a transaction threw an error that no serial order gives | fixed |
+| [stall-taken-for-overload](stall-taken-for-overload.md) | calls were refused just as a stall of half a second ended | fixed |
 | [stalled-loop-gathers-messages](stalled-loop-gathers-messages.md) | what waited for a stalled loop had no bound | fixed |
 | [starved-by-hasty-writes](starved-by-hasty-writes.md) | a stream of plain writes with a deadline of under a second can starve a transaction | **open** |
 | [starved-by-plain-writes](starved-by-plain-writes.md) | a stream of plain writes made a transaction lose every attempt | fixed |
@@ -551,15 +562,19 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | **open** |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
+| [two-moves-one-host](two-moves-one-host.md) | a move and a repair at once put two of a shard's three voters on one host | open |
 | [two-sponsors](two-sponsors.md) | one snapshot went on with two sponsors, and a confirmed write was lost | fixed |
 | [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
-| [two-widened-floats-hide-entry](two-widened-floats-hide-entry.md) | a version that had widened only some floats missed an entry | **open** |
-| [undo-after-interrupted-rm](undo-after-interrupted-rm.md) | `convert undo` takes partly deleted old files for whole ones once their inventory is gone | **open** |
+| [two-widened-floats-hide-entry](two-widened-floats-hide-entry.md) | a version that had widened only some floats missed an entry | fixed |
+| [undo-after-interrupted-rm](undo-after-interrupted-rm.md) | `convert undo` takes partly deleted old files for whole ones once their inventory is gone | fixed |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [undo-takes-partial-files](undo-takes-partial-files.md) | `convert undo` took partly deleted old files for whole ones | fixed |
+| [unreachable-write-unknown](unreachable-write-unknown.md) | a write that begins just after a cut is unknown, and not refused | open |
 | [unreadable-message-is-dropped](unreadable-message-is-dropped.md) | `scope.receive` acknowledged a message that it could not return | fixed |
+| [unreadable-message-loses-its-place](unreadable-message-loses-its-place.md) | a message whose lease had ended was moved behind later ones | fixed |
 | [unreadables-hold-up-slow-consumer](unreadables-hold-up-slow-consumer.md) | unreadable messages that nobody took kept a consumer from the rest | fixed |
+| [unreadables-use-up-leases](unreadables-use-up-leases.md) | unreadable messages of one channel stopped receives from another | fixed |
 | [upgraded-node-outgrows-container](upgraded-node-outgrows-container.md) | under protocol 9 an ordinary node's Java heap could outgrow its plan | fixed |
 | [waiting-commits-outgrow-heap](waiting-commits-outgrow-heap.md) | commits that create or send filled the Java heap while they waited | fixed |
 | [wide-prepare-stops-local-collection](wide-prepare-stops-local-collection.md) | wide prepared images stopped a shard's local collection | fixed |
@@ -572,3 +587,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [without-trusts-a-copy](without-trusts-a-copy.md) | convert counted an old copy as a whole voter | fixed |
 | [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | fixed |
 | [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
+| [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
+| [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |

@@ -1,6 +1,6 @@
 # reserve-lost-to-other-writer: nodes give their reserve of disk away to other software, and then take no write
 
-**Status.** Open. The case that was found is fixed. What is left is a slow leak.
+**Status.** Fixed, in every case that has been shown. A slow leak is suspected, and the known issues say so.
 
 **Found by** an independent check.
 

@@ -86,6 +86,15 @@ class StrandedObjectsTest {
     }
 
     @Test
+    @KnownBug("unreachable-write-unknown")
+    void aWriteJustAfterACutIsRefused() {
+        Ref object = await(scope.allocate(Place.onShard(2), Draft.of().longs(0)));
+        var _ = net.drop(frame -> frame.from() == mover);
+        world.runFor(100 * MS);
+        assertInstanceOf(RefusedException.class, failure(scope.setLong(object, 0, 7)));
+    }
+
+    @Test
     void norDoesARivalsMoveElsewherePassForIt() {
         Ref object = await(scope.allocate(Place.onShard(3), Draft.of().longs(0)));
         await(scope.migrate(object, Place.onShard(1)));
