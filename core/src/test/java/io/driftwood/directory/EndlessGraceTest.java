@@ -17,7 +17,8 @@ class EndlessGraceTest {
         List<NodeEntry> nodes = IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> new NodeEntry(id, "node-" + id, "host-" + id))
                 .toList();
-        var map = new ClusterMap(1, 1, nodes, new int[] {1, 2, 3}, List.of(), 0);
+        int[] all = {1, 2, 3};
+        var map = new ClusterMap(1, 1, nodes, all, List.of(new ClusterMap.ShardEntry(1, all, true, 0)), 1);
         var nowNs = new AtomicLong();
         for (long graceNs : new long[] {centuryNs / 2, centuryNs, 2 * centuryNs}) {
             var liveness = new NodeLiveness(map, nowNs::get, DirectorySettings.DEFAULT.withGraceNs(graceNs));
