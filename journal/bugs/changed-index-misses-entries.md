@@ -13,7 +13,7 @@ A key that seems to be missing is looked up again in a transaction, so a writer 
 
 At first no search answered until that was done. That failed programs whose functions had never changed: see [first-search-outlasts-transaction](first-search-outlasts-transaction.md) and [searches-refused-beside-dead-shard](searches-refused-beside-dead-shard.md). So where `open` could not check, a changed function's searches can again miss entries, until the check reaches one that shows the change. `IndexCheckTest.aChangeThatOnlyAnUncheckedEntryShowsHidesNoEntry` is expected to fail.
 
-The rest of what stays open takes two programs that run at once, with functions that agreed on every entry when the later one opened the map. An entry that one of them then writes can be missed by the other's searches, until that one opens the map again.
+The rest of what stays open takes two programs that run at once, with functions that agreed on every entry when the later one opened the map. An entry that one of them then writes can be missed by the other's searches, until that one opens the map again. A newer constructor that normalises an indexed component is such a change: the older writer has never run it, and the heap has no sign of it.
 
 No search that leaves an entry unread can close this. A function is known only by calling it, and the writer has never called the searcher's, so any entry that the searcher has not tried may have the key. Writers keep no list of their changes, so to find those entries is to read the whole map.
 For 300,000 entries that took 3.8 to 10 s on a crowded machine. At each search, no transaction on such a map would end by its deadline.

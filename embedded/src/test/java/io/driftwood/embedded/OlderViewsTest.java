@@ -9,6 +9,7 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Retired;
 import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
@@ -78,14 +79,96 @@ class OlderViewsTest extends IndexCase {
     @Test
     void elementsThatLookAlikeDoNotStopAnOlderProgramFromOpeningTheMap() {
         besideLookalikes();
-        assertEquals(List.of("none"), open(OldRoute.class, OLD).find(OLD, 0));
+        Program<OldRoute> restarted = open(OldRoute.class, OLD);
+        assertEquals(new OldRoute(Set.of()), restarted.map().get(restarted.scope(), "none"));
+        restarted.put("more", new OldRoute(Set.of()));
+        assertEquals(
+                Set.of("more", "none"), Set.copyOf(open(NewRoute.class, NEW).find(NEW, 0)));
+        assertThrows(WrongTypeException.class, () -> restarted.find(OLD, 1));
     }
 
     @Test
-    @KnownBug("lookalikes-hide-entry")
     void norDoTheyHideTheirEntryFromIt() {
         try {
             assertEquals(List.of("k"), besideLookalikes().find(OLD, 1));
+        } catch (WrongTypeException refusal) {
+            assertFalse(refusal.mayHaveTakenEffect());
+        }
+    }
+
+    @Test
+    void anIndexThatTheyDoNotChangeIsStillSearched() {
+        Index<OldRoute, Boolean> old = Index.of("empty", Boolean.class, it -> it.stops.isEmpty());
+        Program<OldRoute> older = open(OldRoute.class, old, OLD);
+        Program<NewRoute> newer = open(NewRoute.class, Index.of("empty", Boolean.class, it -> it.stops.isEmpty()), NEW);
+        newer.put("apart", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Oslo", 2))));
+        assertEquals(List.of("apart"), older.find(OLD, 2));
+        newer.put("k", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Hull", 2))));
+        assertEquals(Set.of("apart", "k"), Set.copyOf(older.find(old, false)));
+        assertEquals(Set.of("apart", "k"), Set.copyOf(newer.find(NEW, 2)));
+    }
+
+    @Test
+    void aBuildWarnsTheOlderProgramToo() {
+        open(NewRoute.class).put("k", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Hull", 2))));
+        open(NewRoute.class, NEW);
+        Program<OldRoute> older = open(OldRoute.class, OLD);
+        assertThrows(WrongTypeException.class, () -> older.find(OLD, 1));
+    }
+
+    @HeapName("Visit")
+    record FirstVisit(OldStop stop) {}
+
+    @HeapName("Visit")
+    record SecondVisit(OldStop stop, int day) {}
+
+    @HeapName("Visit")
+    record ThirdVisit(NewStop stop, int day) {}
+
+    @Immutable
+    @HeapName("Dues")
+    record FirstDues(Map<FirstVisit, Integer> fees) {}
+
+    @Immutable
+    @HeapName("Dues")
+    record SecondDues(Map<SecondVisit, Integer> fees) {}
+
+    @Immutable
+    @HeapName("Dues")
+    record ThirdDues(Map<ThirdVisit, Integer> fees) {}
+
+    @Test
+    void onlyTheVersionsToWhichAMapsKeysLookAlikeAreRefused() {
+        Index<FirstDues, Integer> one = Index.of("fees", Integer.class, it -> it.fees.size());
+        Index<SecondDues, Integer> two = Index.of("fees", Integer.class, it -> it.fees.size());
+        Program<FirstDues> first = open(FirstDues.class, one);
+        Program<SecondDues> second = open(SecondDues.class, two);
+        Program<ThirdDues> third = open(ThirdDues.class, Index.of("fees", Integer.class, it -> it.fees.size()));
+        ThirdVisit visit = new ThirdVisit(new NewStop("Hull", 1), 1);
+        third.put("k", new ThirdDues(Map.of(visit, 5, new ThirdVisit(new NewStop("Hull", 2), 2), 6)));
+        assertThrows(WrongTypeException.class, () -> first.find(one, 1));
+        assertEquals(List.of("k"), second.find(two, 2));
+        third.put("l", new ThirdDues(Map.of(visit, 5, new ThirdVisit(new NewStop("Hull", 2), 1), 6)));
+        assertThrows(WrongTypeException.class, () -> second.find(two, 1));
+    }
+
+    @HeapName("Stop")
+    @Retired(position = 1, field = "String port")
+    record LastStop(int berth) {}
+
+    @Immutable
+    @HeapName("Route")
+    record LastRoute(Set<LastStop> stops) {}
+
+    @Test
+    @KnownBug("lookalikes-hide-entry")
+    void elementsThatDifferOnlyInARetiredComponentHideNoEntry() {
+        Index<LastRoute, Integer> index = Index.of("stops", Integer.class, it -> it.stops.size());
+        Program<NewRoute> writer = open(NewRoute.class, NEW);
+        Program<LastRoute> last = open(LastRoute.class, index);
+        writer.put("k", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Oslo", 1))));
+        try {
+            assertEquals(List.of("k"), last.find(index, 1));
         } catch (WrongTypeException refusal) {
             assertFalse(refusal.mayHaveTakenEffect());
         }

@@ -6,13 +6,16 @@ import io.driftwood.client.DamagedException;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Floats;
+import io.driftwood.client.typed.Lookalikes;
 import io.driftwood.client.typed.StoredRecord;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Otherwise the declared function is given the value as this program would read it.
  *   <li>Programs read a widened {@code float} differently. So a value is refused if its keys depend on how that is rounded. If the header
  *       lists no such float, it is the search that is refused: see {@link RoundingMarks}.
+ *   <li>So it is for a program that would get other keys because of {@link Lookalikes}.
  * </ol>
  */
 final class IndexKeys<V> {
@@ -41,6 +45,7 @@ final class IndexKeys<V> {
     /** Null unless one is declared that is more than the component's accessor. */
     private final @Nullable Index<V, ?> function;
 
+    private final Lookalikes lookalikes;
     private final Set<String> widened;
     private final boolean mayRound;
 
@@ -63,10 +68,12 @@ final class IndexKeys<V> {
 
     private IndexKeys(
             Set<String> widenedHere,
+            Lookalikes lookalikes,
             IndexDeclaration heaps,
             Class<V> type,
             @Nullable ComponentKey component,
             @Nullable Index<V, ?> function) {
+        this.lookalikes = lookalikes;
         this.heaps = heaps;
         this.type = type;
         this.component = component;
@@ -87,12 +94,17 @@ final class IndexKeys<V> {
 
     /** Null if this program can't work them out. It throws if the two declarations show that they are of different indexes. */
     static <V> @Nullable IndexKeys<V> of(
-            Set<String> widenedHere, IndexDeclaration heaps, @Nullable Index<V, ?> declared, Class<V> type) {
+            Set<String> widenedHere,
+            Lookalikes lookalikes,
+            IndexDeclaration heaps,
+            @Nullable Index<V, ?> declared,
+            Class<V> type) {
         String component = heaps.component();
         if (declared == null)
             return component == null
                     ? null
-                    : new IndexKeys<>(widenedHere, heaps, type, ComponentKey.of(component, heaps.keys()), null);
+                    : new IndexKeys<>(
+                            widenedHere, lookalikes, heaps, type, ComponentKey.of(component, heaps.keys()), null);
         if (heaps.isOfEarlierRelease()) component = declared.component;
         boolean isAccessor = component != null && declared.component != null;
         boolean isSameType = declared.codec.matches(heaps.keys());
@@ -100,18 +112,19 @@ final class IndexKeys<V> {
             throw new DeclarationException(
                     "the heap has the index '" + heaps.name() + " by " + heaps.keys() + "', not '" + heaps.name()
                             + " by " + declared.codec.declaration() + "'" + declared.codec.advice());
-        if (component == null) return new IndexKeys<>(widenedHere, heaps, type, null, declared);
+        if (component == null) return new IndexKeys<>(widenedHere, lookalikes, heaps, type, null, declared);
         if (isAccessor && !component.equals(declared.component))
             throw new DeclarationException("the heap has the index " + heaps.name() + " on the component " + component
                     + ", not on " + declared.component + ". Give this one another name");
         String keys = isSameType ? declared.codec.declaration() : heaps.keys();
         return new IndexKeys<>(
-                widenedHere, heaps, type, ComponentKey.of(component, keys), isAccessor ? null : declared);
+                widenedHere, lookalikes, heaps, type, ComponentKey.of(component, keys), isAccessor ? null : declared);
     }
 
     /** For one that the heap does not have yet. */
-    static <V> IndexKeys<V> unbuilt(Set<String> widenedHere, Index<V, ?> declared, Class<V> type) {
-        return requireNonNull(of(widenedHere, IndexDeclaration.of(declared, type), declared, type));
+    static <V> IndexKeys<V> unbuilt(
+            Set<String> widenedHere, Lookalikes lookalikes, Index<V, ?> declared, Class<V> type) {
+        return requireNonNull(of(widenedHere, lookalikes, IndexDeclaration.of(declared, type), declared, type));
     }
 
     /** Whether the declarations alone show that this program's index is the heap's. */
@@ -177,13 +190,14 @@ final class IndexKeys<V> {
     }
 
     /**
-     * The marks, not known to be in the header, that warn the programs whose floats could give the value other keys.
+     * The marks, not known to be in the header, that warn the programs whose floats or lookalikes could give the value other keys.
      *
      * @param inUse the header's mixtures, if it {@link #needsMixturesInUse needs them}
      */
     Set<String> marksFor(@Nullable StoredRecord value, byte[] inMap, List<Set<String>> inUse) {
-        if (value == null || allWidened.isEmpty()) return Set.of();
-        Set<String> marks = new HashSet<>();
+        if (value == null || (allWidened.isEmpty() && !mayHaveLookalikes())) return Set.of();
+        Set<String> marks =
+                new HashSet<>(lookalikes.marksFor(value, type, marked, fewer -> hasOtherKeys(value, inMap, fewer)));
         if (!marked.containsAll(widenedUnlisted) && hasOtherKeys(value, inMap, allWidened))
             marks.addAll(widenedUnlisted);
         if (allWidened.size() > 1
@@ -234,13 +248,31 @@ final class IndexKeys<V> {
     }
 
     private boolean hasOtherKeys(StoredRecord value, byte[] inMap, Set<String> floats) {
+        Supplier<@Nullable V> rounded = () -> value.roundedOtherwise(type, floats);
+        return hasOtherKeys(value, inMap, rounded);
+    }
+
+    private boolean hasOtherKeys(StoredRecord value, byte[] inMap, Supplier<? extends @Nullable V> readOtherwise) {
         try {
-            V rounded = value.roundedOtherwise(type, floats);
-            return rounded != null
-                    && !asDeclared(value, inMap).equals(requireNonNull(function).treeKeys(rounded, inMap));
-        } catch (RuntimeException hasNoKeysOnceRounded) {
+            V other = readOtherwise.get();
+            return other != null
+                    && !asDeclared(value, inMap).equals(requireNonNull(function).treeKeys(other, inMap));
+        } catch (RuntimeException hasNoKeysThere) {
             return true;
         }
+    }
+
+    boolean mayHaveLookalikes() {
+        return component == null && lookalikes.arePossible();
+    }
+
+    /** Throws if one of the header's marks says that this program's searches could miss an entry. */
+    void checkNotBarredBy(Set<String> marks) {
+        if (!Collections.disjoint(barringMarks, marks)) throw dependOnRounding("some values");
+        if (marks.stream().anyMatch(lookalikes::standsForThisProgram))
+            throw new WrongTypeException(
+                    "the keys of some values in the index " + this + " depend on elements of a Set, or keys"
+                            + " of a Map, that differ only in components which this program lacks. Upgrade this program");
     }
 
     WrongTypeException dependOnRounding(String values) {

@@ -22,6 +22,7 @@ import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Floats;
 import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Lookalikes;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.StoredRecords;
@@ -79,6 +80,7 @@ final class Indexes<V> implements AutoCloseable {
     private final String typeName;
     private final StoredRecords records;
     private final Set<String> widened;
+    private final Lookalikes lookalikes;
     private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
 
     /** The keys of each that is declared, for as long as the heap does not have it. */
@@ -129,6 +131,7 @@ final class Indexes<V> implements AutoCloseable {
         typeName = Declaration.nameOf(type);
         records = new StoredRecords(schema);
         widened = Floats.widenedIn(schema, type);
+        lookalikes = new Lookalikes(schema, type);
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
                     + " or a change to a value's field would leave them out of date");
@@ -136,7 +139,7 @@ final class Indexes<V> implements AutoCloseable {
             if (declared.put(index.name, index) != null)
                 throw new DeclarationException("two indexes are both called " + index);
         unbuilt = indexes.stream()
-                .map(index -> IndexKeys.unbuilt(widened, index, type))
+                .map(index -> IndexKeys.unbuilt(widened, lookalikes, index, type))
                 .toList();
     }
 
@@ -258,7 +261,7 @@ final class Indexes<V> implements AutoCloseable {
     private Stored<V> learn(int number, @Nullable Ref root, View header) {
         IndexDeclaration heaps = IndexDeclaration.in(header, number + 1);
         if (root == null) return new Stored<>(1L << number, heaps.name(), null, null, false);
-        IndexKeys<V> keys = IndexKeys.of(widened, heaps, declared.get(heaps.name()), type);
+        IndexKeys<V> keys = IndexKeys.of(widened, lookalikes, heaps, declared.get(heaps.name()), type);
         Merger merger = new Merger(new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS));
         return new Stored<>(1L << number, heaps.name(), merger, keys, heaps.isOfEarlierRelease());
     }

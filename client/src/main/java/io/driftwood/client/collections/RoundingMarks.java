@@ -11,6 +11,7 @@ import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Lookalikes;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.StoredRecord;
 import io.driftwood.client.typed.TypedScope;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A name after a plus says that a writer could not try every mixture with that component. A program that has such a mixture then adds it
  * to the header, after an equals sign. Writers try it from then on, and the program itself checks what they wrote before.
+ *
+ * <p>The marks of {@link Lookalikes} are kept with these.
  *
  * @param field of the header
  */
@@ -102,12 +105,12 @@ record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
 
     /** Throws if a search by this program could miss an entry. */
     void check(Context caller, IndexCheck entries) {
-        if (keys.barringMarks.isEmpty()) return;
+        if (keys.barringMarks.isEmpty() && !keys.mayHaveLookalikes()) return;
         byte[] line = caller instanceof TypedTransaction tx
                 ? tx.raw().getBytes(tx.raw().keep(header), field)
                 : ((TypedScope) caller).raw().getBytes(header, field);
         Set<String> marks = marksIn(line);
-        if (!Collections.disjoint(keys.barringMarks, marks)) throw keys.dependOnRounding("some values");
+        keys.checkNotBarredBy(marks);
         if (Collections.disjoint(IndexKeys.ofUntried(keys.ownMixture), marks)) return;
         if (keys.checkOfOwnMixture.isDone()) return;
         String own = IN_USE + String.join(AND, keys.ownMixture);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -57,6 +58,11 @@ public final class StoredRecord {
         List<?> read = requireNonNull(own).fromStored(plain);
         Object other = Floats.readOtherwise(type, read, floatsElsewhere);
         return other == read ? null : expected.cast(RecordShape.of(type).construct((List<?>) other));
+    }
+
+    /** Its components, as this program's record takes them. */
+    List<?> ownPlain() {
+        return new ArrayList<>(requireNonNull(own).fromStored(plain).subList(0, own.shape.declarations.size()));
     }
 
     /** Whether this program sees fewer elements of one of its sets or maps than are stored. */

@@ -221,7 +221,8 @@ sealed interface Structure {
 
     /** One of a sealed interface's records: its name, and then its components. */
     record Choice(Map<String, Class<?>> records) implements Structure {
-        private @Nullable Components componentsOf(List<?> pair) {
+        @Nullable
+        Components componentsOf(List<?> pair) {
             Class<?> type = records.get((String) pair.get(0));
             return type == null ? null : new Components(type);
         }
@@ -274,7 +275,7 @@ sealed interface Structure {
             return values == null ? 1 : 2;
         }
 
-        private Structure at(int index) {
+        Structure at(int index) {
             return values == null || index % 2 == 0 ? keys : values;
         }
 
@@ -307,7 +308,7 @@ sealed interface Structure {
             return looks;
         }
 
-        private List<List<?>> entriesOf(Object plain) {
+        List<List<?>> entriesOf(Object plain) {
             List<?> all = (List<?>) plain;
             List<List<?>> entries = new ArrayList<>();
             for (int i = 0; i < all.size(); i += width()) entries.add(all.subList(i, i + width()));
