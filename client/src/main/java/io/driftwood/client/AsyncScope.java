@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,19 @@ public final class AsyncScope {
     public CompletableFuture<@Nullable Ref> getRoot(String name) {
         ClientCall call = onRoot(Op.GET_ROOT, name);
         return call.send(call.expect(ClientCall::readRef));
+    }
+
+    /** For collections: makes a call on a structure that holds so many bytes of the Java heap until it ends, or refuses it if they do not fit. */
+    public <T extends @Nullable Object> CompletableFuture<T> holding(
+            long bytes, Ref structure, Supplier<CompletableFuture<T>> call) {
+        OpenCalls.Room room = engine.openCalls.makeRoomForValue(bytes, structure.id);
+        if (room == null) return CompletableFuture.failedFuture(CallFuture.exception(OpenCalls.FULL));
+        try {
+            return call.get().whenComplete((value, failure) -> room.giveBack());
+        } catch (RuntimeException | Error thrown) {
+            room.giveBack();
+            throw thrown;
+        }
     }
 
     public CompletableFuture<Void> checkRoot(NamedRoot root) {

@@ -43,9 +43,9 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     }
 
     /** Before the call starts. False if its request does not fit. */
-    final boolean takeRoom(OpenCalls all, long requestBytes, Supplier<Way> way) {
-        if (!OpenCalls.counts(requestBytes)) return true;
-        room = all.makeRoom(requestBytes, way.get());
+    final boolean takeRoom(OpenCalls all, long requestBytes, boolean writes, Supplier<Way> way) {
+        if (!OpenCalls.counts(requestBytes, writes)) return true;
+        room = all.makeRoom(requestBytes, way);
         return room != null;
     }
 

@@ -164,7 +164,8 @@ class ClientCall extends Request implements Runnable {
         promise = outcome;
         if (!isDueFixed) dueNs = owner.engine.deadline(timeoutNs);
         ops.trim();
-        if (!outcome.takeRoom(owner.engine.openCalls, ops.length(), this::way)) outcome.failed(OpenCalls.FULL);
+        if (!outcome.takeRoom(owner.engine.openCalls, ops.length(), writes(), this::way))
+            outcome.failed(OpenCalls.FULL);
         else owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
         return outcome;
     }

@@ -67,7 +67,7 @@ final class Engine implements Actor {
     private final ListenerQueue listenerQueue;
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
-    final OpenCalls openCalls = new OpenCalls();
+    final OpenCalls openCalls;
     private volatile boolean stopped;
     private volatile long stoppedNs;
     private volatile @Nullable Long abortedNs;
@@ -102,6 +102,7 @@ final class Engine implements Actor {
         this.first = first == null ? this : first;
         all = first == null ? new Rota<>(this) : first.all;
         listenerQueue = first == null ? new ListenerQueue() : first.listenerQueue;
+        openCalls = new OpenCalls(first == null ? null : first.openCalls);
         this.loop = loop;
         this.ownLoop = ownLoop;
         listener = options.listener;

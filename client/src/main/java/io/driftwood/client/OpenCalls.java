@@ -2,73 +2,100 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.routing.Way;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that have no outcome yet. A loop that throws may have had one in its hands, and in none of its tables. */
 final class OpenCalls {
     static final CallFailure FULL =
             CallFailure.refused("the calls in flight have used up their share of the Java heap");
-    /** Smaller ones are bounded by their number, and go on when large ones are refused. */
-    private static final int MIN_COUNTED_BYTES = 1024;
+    /** Smaller requests go on when a loop's large ones are refused. */
+    private static final int MIN_LARGE_BYTES = 1024;
+
+    /** About what a write's futures and other objects take, with the exception that a close gives every one at once. */
+    private static final int OVERHEAD_BYTES = 2048;
+
+    /** Small writes take no lock until they fill one part in so many of the client's share. */
+    private static final int UNGROUPED_PARTS = 8;
 
     private final Set<CallFuture<?>> open = ConcurrentHashMap.newKeySet();
 
-    private final Map<Record, Long> bytesByGroup = new HashMap<>();
-    private long bytes;
+    /** Of this loop's large requests. */
+    private final HeapShare ofLoop = new HeapShare();
 
-    /** It is set before any caller has the loop. */
+    /** Of every loop's large requests, small writes and values that are yet to be sent. */
+    private final HeapShare ofClient;
+
+    private final AtomicLong ungroupedBytes;
+
+    // They are set before any caller has the loop.
     long maxBytes = Long.MAX_VALUE;
+    long maxClientBytes = Long.MAX_VALUE;
+
+    /** @param first of the client's first loop, or null if this is that */
+    OpenCalls(@Nullable OpenCalls first) {
+        ofClient = first == null ? new HeapShare() : first.ofClient;
+        ungroupedBytes = first == null ? new AtomicLong() : first.ungroupedBytes;
+    }
 
     /** What one request takes, until it has ended. Its caller may give up long before that. */
     final class Room {
         private final List<Record> groups;
-        private long size;
+        private final long size;
+        private long sizeInLoop;
+        private boolean isGivenBack;
 
         private Room(List<Record> groups, long size) {
             this.groups = groups;
             this.size = size;
         }
 
-        void giveBack() {
-            synchronized (OpenCalls.this) {
-                count(groups, -size);
-                size = 0;
-            }
+        synchronized void giveBack() {
+            if (isGivenBack) return;
+            isGivenBack = true;
+            if (groups.isEmpty()) ungroupedBytes.addAndGet(-size);
+            else ofClient.giveBack(size, groups);
+            if (sizeInLoop > 0) ofLoop.giveBack(sizeInLoop, groups);
         }
     }
 
-    static boolean counts(long requestBytes) {
-        return requestBytes >= MIN_COUNTED_BYTES;
+    /** Small reads are bounded by their number. */
+    static boolean counts(long requestBytes, boolean writes) {
+        return writes || requestBytes >= MIN_LARGE_BYTES;
     }
 
-    /**
-     * Counts a request, wherever it waits: for the loop, a channel or a shard. Null if it does not fit. Past the limit there is an eighth more, for the
-     * groups that hold less than is left of that. So a shard that is away, or a full channel, leaves room for the others. The narrower groups can be
-     * so many that each holds little, so they reach only part of it.
-     */
-    synchronized @Nullable Room makeRoom(long requestBytes, Way way) {
-        List<Record> groups = way.groups();
-        if (bytes > maxBytes && !fitsInReserve(groups)) return null;
-        count(groups, requestBytes);
-        return new Room(groups, requestBytes);
-    }
-
-    private boolean fitsInReserve(List<Record> groups) {
-        for (int i = 0; i < groups.size(); i++) {
-            long reach = maxBytes / 8 * (i + 1) / groups.size();
-            if (bytesByGroup.getOrDefault(groups.get(i), 0L) <= maxBytes + reach - bytes) return true;
+    /** Counts a request, wherever it waits: for the loop, a channel or a shard. Null if it does not fit. */
+    @Nullable
+    Room makeRoom(long requestBytes, Supplier<Way> way) {
+        long size = requestBytes + OVERHEAD_BYTES;
+        boolean isSmall = requestBytes < MIN_LARGE_BYTES;
+        if (isSmall && ungroupedBytes.get() < maxClientBytes / UNGROUPED_PARTS) {
+            ungroupedBytes.addAndGet(size);
+            return new Room(List.of(), size);
         }
-        return false;
+        Room room = new Room(way.get().groups(), size);
+        if (!ofClient.take(size, room.groups, maxClientBytes)) return null;
+        if (isSmall) return room;
+        if (!ofLoop.take(requestBytes, room.groups, maxBytes)) {
+            room.giveBack();
+            return null;
+        }
+        room.sizeInLoop = requestBytes;
+        return room;
     }
 
-    private void count(List<Record> groups, long change) {
-        bytes += change;
-        for (Record group : groups) if (bytesByGroup.merge(group, change, Long::sum) == 0) bytesByGroup.remove(group);
+    /** @param structure null for all of them */
+    private record ValuesFor(@Nullable Long structure) {}
+
+    /** For a value that a call holds while it makes several requests. Those are of other groups, and so can use the reserve. */
+    @Nullable
+    Room makeRoomForValue(long size, long structure) {
+        Room room = new Room(List.of(new ValuesFor(structure), new ValuesFor(null)), size);
+        return ofClient.take(size, room.groups, maxClientBytes) ? room : null;
     }
 
     void add(CallFuture<?> call) {

@@ -66,7 +66,8 @@ final class OwnLoops {
         /** On the new thread, while the one that has started it waits. So a program never counts on a loop that has no thread. */
         Engine makeEngine(@Nullable Engine beside) {
             Engine made = new Engine(options, loop, loop, loop::wake, loop, beside);
-            made.openCalls.maxBytes = Runtime.getRuntime().maxMemory() / 2 / options.mostLoops;
+            made.openCalls.maxClientBytes = Runtime.getRuntime().maxMemory() / 2;
+            made.openCalls.maxBytes = made.openCalls.maxClientBytes / options.mostLoops;
             made.program.limitQueues(made.openCalls.maxBytes);
             loop.onRefused(made.program::turnedAwayBy).onUnresolved(made.program::unresolved);
             loop.pollWhile(made.waiters::isWorthPolling);

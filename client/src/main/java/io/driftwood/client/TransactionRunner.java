@@ -345,7 +345,8 @@ final class TransactionRunner<T extends @Nullable Object> {
                 wanted = changes;
                 if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
                 if (committing != engine) holder = owner.forCommitOnFirstLoop(tx.borrowed());
-                if (!takeRoom(committing.openCalls, changes.writtenBytes(), changes::way)) failed(OpenCalls.FULL);
+                if (!takeRoom(committing.openCalls, changes.writtenBytes(), !changes.onlyReads(), changes::way))
+                    failed(OpenCalls.FULL);
                 else committing.start(CallListener.Kind.COMMIT, this::begin, this);
             }
 

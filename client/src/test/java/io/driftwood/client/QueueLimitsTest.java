@@ -70,6 +70,23 @@ class QueueLimitsTest {
     }
 
     @Test
+    void soAreSmallWritesWhichLeaveRoomForOthersAndGiveTheirOwnBack() {
+        stage.heap.engine().openCalls.maxClientBytes = 400_000;
+        int taken = 0;
+        while (taken < 1000 && !async.send(object, new byte[900]).isDone()) taken++;
+        assertTrue(taken > 100 && taken < 200, taken + " were taken");
+        assertFalse(async.getLong(object, 0).isDone());
+        Stage.Sent first = stage.take(MessageType.WRITE).get(0);
+        assertFalse(async.setLong(object, 0, 1).isDone());
+        stage.reply(
+                first,
+                first.requests().stream()
+                        .map(send -> Stage.outcome(Outcome.OK, Stage.id(1, 2)))
+                        .toArray(Writer[]::new));
+        assertFalse(async.send(object, new byte[900]).isDone());
+    }
+
+    @Test
     void aCallThatIsGivenUpKeepsItsRoomWhileItsRequestWaits() {
         stage.heap.engine().openCalls.maxBytes = 100_000;
         for (int i = 0; i < 10; i++) async.send(object, new byte[10_000]).cancel(false);

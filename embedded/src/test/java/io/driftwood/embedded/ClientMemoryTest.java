@@ -1,19 +1,27 @@
 package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClientMemory;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +43,37 @@ class ClientMemoryTest {
             });
             assertEquals(2, scope.getLong(counter, 0));
             assertEquals(0, ClientMemory.openCalls(heap));
+        }
+    }
+
+    @Immutable
+    public record Doc(int owner, byte[] body) {}
+
+    @Test
+    void putsThatHaveYetToSendTheirValuesAreCounted(EmbeddedCluster cluster) {
+        Duration ample = Duration.ofSeconds(60);
+        try (Driftwood heap =
+                Driftwood.connect(cluster.options().loops(1).deadline(ample).lease(ample))) {
+            Schema schema = Schema.declare(heap, Doc.class);
+            var map = HeapMap.create(schema, Integer.class, Doc.class, Index.of("owner", Integer.class, Doc::owner));
+            TypedScope scope = schema.scope();
+            ClientMemory.limit(heap, 1 << 20);
+            List<CompletableFuture<?>> puts = new ArrayList<>();
+            var made = new CompletableFuture<Boolean>();
+            ClientMemory.stall(heap, made);
+            for (int i = 0; i < 100; i++) puts.add(map.putAsync(scope, i, new Doc(i, new byte[20_000])));
+            long held = puts.stream().filter(put -> !put.isDone()).count();
+            made.complete(true);
+            assertTrue(held >= 20 && held <= 50, held + " were held");
+            assertInstanceOf(RefusedException.class, puts.getLast().exceptionNow());
+            long stored = puts.stream()
+                    .filter(put -> put.handle((_, failure) -> failure == null).join())
+                    .count();
+            assertTrue(stored > 0);
+            assertEquals(stored, map.size(scope));
+            for (int i = 0; i < 100; i++)
+                map.putAsync(scope, i, new Doc(i, new byte[20_000])).join();
+            assertEquals(100, map.size(scope));
         }
     }
 

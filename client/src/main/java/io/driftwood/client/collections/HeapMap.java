@@ -197,8 +197,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private CompletableFuture<@Nullable Handle<V>> writeAsync(
             Context context, OpenedMap<V> parts, EntryWrite<V> write) {
-        return opened.name.<@Nullable Handle<V>>writeAsync(
-                context, under -> parts.writer().write(async, under, write));
+        return parts.writer()
+                .counting(
+                        context,
+                        write,
+                        counted -> opened.name.<@Nullable Handle<V>>writeAsync(
+                                context, under -> parts.writer().write(async, under, counted)));
     }
 
     /**

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class MapWriter<V> {
     /** After so many, a call turns to a transaction, which takes its turn if it keeps losing. */
     private static final int MAX_BATCHES = 8;
+
+    // About what a call's futures and other objects take, beside its requests.
+    private static final int BATCH_OVERHEAD_BYTES = 3072;
+    private static final int TRANSACTION_OVERHEAD_BYTES = 6144;
 
     final EntryWrites<V> inTransaction;
 
@@ -53,6 +58,25 @@ final class MapWriter<V> {
         this.indexes = indexes;
         this.type = type;
         inTransaction = new EntryWrites<>(merger, indexes, type);
+    }
+
+    /** Makes a call that does not block. It holds its value as a record and as a draft, which count against the client's share of the Java heap. */
+    CompletableFuture<@Nullable Handle<V>> counting(
+            Context context,
+            EntryWrite<V> write,
+            Function<EntryWrite<V>, CompletableFuture<@Nullable Handle<V>>> call) {
+        if (!(context instanceof TypedScope scope)) return call.apply(write);
+        long bytes = 2L * write.key().length + (indexes.areNone() ? BATCH_OVERHEAD_BYTES : TRANSACTION_OVERHEAD_BYTES);
+        V record = write.value().record();
+        Draft draft;
+        try {
+            draft = record == null ? null : tree.schema.encode(record);
+            if (draft != null) bytes += 2L * draft.sizeBytes();
+        } catch (RuntimeException leftToTheWrite) {
+            return call.apply(write);
+        }
+        EntryWrite<V> encoded = new EntryWrite<>(write.key(), write.condition(), write.value(), draft);
+        return scope.raw().async().<@Nullable Handle<V>>holding(bytes, tree.root, () -> call.apply(encoded));
     }
 
     /** Gives what the key had, whether or not the condition held. */
