@@ -22,6 +22,7 @@ import org.springframework.context.annotation.Configuration;
 import org.springframework.context.event.ContextRefreshedEvent;
 import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
+import org.springframework.util.ClassUtils;
 
 /** One {@link Driftwood} for the application. A bean of its own, of that type or of {@link Options}, takes the place of ours. */
 @AutoConfiguration
@@ -73,11 +74,16 @@ public final class DriftwoodAutoConfiguration {
     @Bean
     @ConditionalOnMissingBean({Options.class, Driftwood.class})
     Options driftwoodOptions(DriftwoodProperties properties, ConfigurableEnvironment environment) {
-        if (properties.embedded().enabled())
-            throw new IllegalStateException(
-                    "driftwood.embedded.enabled needs io.driftwood:driftwood-embedded on the class path");
+        if (properties.embedded().enabled()) throw new IllegalStateException(whyNoEmbeddedCluster());
         BareDurations.refuse(environment);
         return properties.applyTo(properties.cluster(new OwnProperties(environment)), applicationName(environment));
+    }
+
+    private static String whyNoEmbeddedCluster() {
+        if (!ClassUtils.isPresent("io.driftwood.embedded.EmbeddedCluster", null))
+            return "driftwood.embedded.enabled needs io.driftwood:driftwood-embedded on the class path";
+        return "driftwood.embedded.enabled was set too late to start a cluster, as by a DynamicPropertyRegistrar."
+                + " Set it in the test's properties";
     }
 
     /** Spring closes it, after the web server has finished its requests. The client's own hook would not wait for that. */

@@ -33,6 +33,15 @@ class TestContextGuardTest {
         }
     }
 
+    @SpringBootTest(classes = {DriftwoodAutoConfiguration.class, Registrar.class})
+    static class AsksTooLate {}
+
+    @Test
+    void oneThatAsksForItsClusterTooLateIsToldSo() {
+        var context = new TestContextManager(AsksTooLate.class).getTestContext();
+        assertThatThrownBy(context::getApplicationContext).rootCause().hasMessageContaining("was set too late");
+    }
+
     @SpringBootTest(classes = {Wiring.class, Registrar.class})
     static class SetsItLate {}
 
