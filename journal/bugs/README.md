@@ -442,7 +442,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
 | [latin1-directory-refused](latin1-directory-refused.md) | a node would not start on a directory whose name is not UTF-8 | fixed |
 | [leases-end-smaller-nodes](leases-end-smaller-nodes.md) | after a drain, leases and tickets ran nodes out of Java heap | fixed |
-| [leaver-not-taken-back](leaver-not-taken-back.md) | a move's source that restarts never votes again | open |
+| [leaver-not-taken-back](leaver-not-taken-back.md) | a move's source that restarts never votes again | fixed |
 | [list-of-backup-unreadable](list-of-backup-unreadable.md) | a transaction could not read a backup's list if its next page was missing | fixed |
 | [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |

@@ -7,7 +7,9 @@ import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.IncarnationQueryMessage;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ final class Reconfigurer {
 
     /** When this leader last changed the configuration, or was elected. */
     private long changedNs;
+
+    /** The voters' nodes when one that was on its way out last restarted. */
+    private Set<Integer> votersToRestore = Set.of();
 
     /** The preferred member, if it has been too slow to hand over to, and how often. */
     private @Nullable Progress passedOver;
@@ -150,14 +155,14 @@ final class Reconfigurer {
         Configuration configuration = log.configuration();
         for (Progress progress : leader.followers()) {
             int node = progress.to().node();
-            boolean wanted = placed.contains(node);
-            if (!progress.isVoter() && !wanted) return configuration.without(node);
+            if (!progress.isVoter() && !placed.contains(node) && !isReturning(progress))
+                return configuration.without(node);
             // R4: a restarted member is a new one. Its old identity can never vote again, so dropping it costs nothing.
             Identity successor = progress.successor();
             if (successor != null
                     && (!progress.isVoter()
                             || (configuration.voters().size() > 2 && restAreAnswering(leader, progress))))
-                return wanted ? configuration.withLearner(successor) : configuration.without(node);
+                return afterRestart(successor, placed);
         }
         Progress suspended = nextSuspended(leader);
         if (suspended != null) return configuration.without(suspended.to().node());
@@ -175,6 +180,29 @@ final class Reconfigurer {
                 return configuration.withLearner(newcomer);
         }
         return null;
+    }
+
+    /** A voter that is on its way out is taken back too, while its replacement does not vote. */
+    private Configuration afterRestart(Identity successor, List<Integer> placed) {
+        Configuration configuration = log.configuration();
+        int node = successor.node();
+        if (placed.contains(node)) return configuration.withLearner(successor);
+        List<Integer> voters = Configuration.nodes(configuration.voters());
+        if (!voters.contains(node)
+                || voters.size() > placed.size()
+                || suspendedVoters().contains(node)) return configuration.without(node);
+        votersToRestore = Set.copyOf(voters);
+        return configuration.withLearner(successor);
+    }
+
+    /** Only to the very voters that it has left, since the leader knows no hosts, and any others might give one a majority. */
+    private boolean isReturning(Progress learner) {
+        Set<Integer> voters =
+                new HashSet<>(Configuration.nodes(log.configuration().voters()));
+        voters.add(learner.to().node());
+        boolean hasFallenSilent = Math.min(learner.silenceNs(), context.nowNs() - changedNs)
+                >= 2 * context.settings().electionNs();
+        return voters.equals(votersToRestore) && !hasFallenSilent;
     }
 
     /** A change that can't be committed would only leave the recovery that must follow with fewer voters to count on (R10). */

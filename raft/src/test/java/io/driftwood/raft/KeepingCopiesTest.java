@@ -134,7 +134,12 @@ class KeepingCopiesTest {
         cluster.run(1000);
         cluster.isolate(4);
         cluster.place(0, 1, 2, 4);
-        restart(3); // and so it is dropped from the configuration at once
+        restart(3);
+        // It is dropped from the configuration, since it falls silent before it votes again.
+        cluster.await("demotion", () -> status(1).voters().equals(List.of(1, 2)));
+        cluster.node(3).pause(true);
+        cluster.await("removal", () -> status(1).members().equals(List.of(1, 2)));
+        cluster.node(3).pause(false);
         cluster.run(5000);
         assertEquals(List.of(1, 2), status(1).members());
         assertTrue(status(3).lastIndex() > 0);

@@ -112,16 +112,29 @@ class LeavingVoterTest {
     }
 
     @Test
-    @KnownBug("leaver-not-taken-back")
     void evenIfItHasRestartedSinceTheMoveBegan() {
         assertOutlastsADeathDuringTheCopy(true);
     }
 
-    private static void assertOutlastsADeathDuringTheCopy(boolean restarts) {
+    @Test
+    void oneThatWasTakenBackStillLeavesOnceItsReplacementVotes() {
+        Cluster cluster = copying();
+        assertGoesOnAfterARestart(cluster, LEAVING, 1500);
+        cluster.await("return", () -> voters(cluster).size() == 3);
+        cluster.cuts.clear();
+        cluster.await("move", () -> voters(cluster).equals(List.of(1, 3, 4)));
+    }
+
+    private static Cluster copying() {
         Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
         cluster.isolate(4);
         cluster.place(0, 1, 3, 4);
         cluster.run(300);
+        return cluster;
+    }
+
+    private static void assertOutlastsADeathDuringTheCopy(boolean restarts) {
+        Cluster cluster = copying();
         if (restarts) assertGoesOnAfterARestart(cluster, LEAVING, 1500);
         cluster.node(3).crash();
         cluster.cuts.clear();

@@ -151,10 +151,11 @@ class ReplicationTest {
     void aConfigurationThatMayNotBeCommittedExcusesNobodyFromARecovery() {
         // Node 1 learns that node 3 has restarted, and drops it. But it is cut off from 2, so that is never committed.
         cluster.cuts.addAll(List.of(List.of(1, 2), List.of(2, 1)));
-        cluster.place(0, 1, 2, 4);
+        cluster.place(0, 1, 2);
         cluster.isolate(4);
         cluster.node(3).restartWith(cluster.node(3).copyOfDisk());
         cluster.await("change", () -> status(1).members().equals(List.of(1, 2)));
+        cluster.place(0, 1, 2, 4);
         cluster.run(10);
         cluster.nodes.forEach(TestNode::crash);
         cluster.cuts.clear();
