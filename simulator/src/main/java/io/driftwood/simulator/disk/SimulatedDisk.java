@@ -137,9 +137,12 @@ public final class SimulatedDisk {
 
     /** Deletes one file, which may or may not still matter. */
     public void loseAFile() {
-        if (files.isEmpty()) return;
+        if (!files.isEmpty()) lose(List.copyOf(files.keySet()).get(random.nextInt(files.size())));
+    }
+
+    public void lose(String file) {
         hasRotted = true;
-        files.remove(List.copyOf(files.keySet()).get(random.nextInt(files.size())));
+        files.remove(file);
     }
 
     /** Spoils, in one way, all that the log's files have been given since that copy was made. Says how. */

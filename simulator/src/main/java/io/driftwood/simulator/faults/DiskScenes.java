@@ -101,27 +101,20 @@ public final class DiskScenes {
 
     /** S10. No node restarts until all have been damaged, and then all do at once. */
     private boolean damageInTurn(List<Machine> machines) {
-        // With one of its end's records gone, a log can pass for whole and, one batch later, for lost. One disk may be.
-        Machine hurried = random.chance(50) ? machines.getLast() : null;
         for (Machine machine : machines) {
             List<MemberStatus> before = Objects.requireNonNull(machine.node()).members();
             for (int files = random.oneOf(1, 4, 40); files > 0; files--) {
                 if (random.chance(50)) machine.disk().rot();
                 else machine.disk().loseAFile();
             }
-            BooleanSupplier isMended = () -> cluster.isRepaired()
-                    && couldRestart(machine, before)
-                    && (machine == hurried || hasWholeEndRecords(machine));
+            BooleanSupplier isMended = () -> cluster.isRepaired() && couldRestart(machine, before);
             // A file that the scrubber has just read is found only in its next pass.
             int pageBytes = cluster.tuning().storage().pageBytes();
             if (!runUntil(world, isMended, PATIENCE_NS)
                     && !runUntil(world, isMended, 2 * machine.disk().readingAllNs(pageBytes)))
                 world.fail("damage under a running node is not mended", machine + cluster.describe());
         }
-        if (hurried != null && !hasWholeEndRecords(hurried)) {
-            world.count("power cuts: before an end's record is mended");
-            askedOperator.spoilt(hurried);
-        }
+        if (random.chance(25)) loseAnEndRecord(machines.getLast());
         cluster.machines().forEach(machine -> machine.crash(true));
         cluster.machines().forEach(machine -> machine.quickenDisk(MIN_REPLAY_BYTES_PER_SECOND));
         return true;
@@ -159,14 +152,19 @@ public final class DiskScenes {
         return storage.groups().stream().map(GroupLog::lastIndex).toList();
     }
 
-    private boolean hasWholeEndRecords(Machine machine) {
-        return machine.disk().inspect(cluster.tuning().storage()).stream().allMatch(Storage::hadWholeEndRecord);
+    /** Too late for the scrubber. The log may then pass for whole or, one batch later, for lost. */
+    private void loseAnEndRecord(Machine victim) {
+        victim.disk().lose("record-end-" + random.nextInt(2));
+        world.runFor(random.below(cluster.tuning().diskNs()));
+        askedOperator.spoilt(victim);
+        world.count("power cuts: just after an end's record is lost");
     }
 
     /** Whether a restart would find every copy, with all that had been applied. */
     private boolean couldRestart(Machine machine, List<MemberStatus> before) {
         List<Storage> found = machine.disk().inspect(cluster.tuning().storage());
-        if (found.stream().anyMatch(log -> !log.quarantine().isEmpty() || log.hasLostItsEnd())
+        if (found.stream()
+                        .anyMatch(log -> !log.quarantine().isEmpty() || log.hasLostItsEnd() || !log.hadWholeEndRecord())
                 || found.getFirst().record("cluster") == null) return false;
         for (MemberStatus member : before) {
             if (machine.member(member.group()) != null
