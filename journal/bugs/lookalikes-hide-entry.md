@@ -8,7 +8,7 @@
 
 **Cause.** Writers allowed only for floats being read differently.
 
-**Fix.** The check at `open` passes over such a value, since it is no sign of a changed function.
+**Fix.** The check at `open` [bars only searches](lookalikes-skip-checks.md) for such a value, since it is no proof of a changed function.
 
 To mark every value with such elements would stop searches of indexes that never look at them. So a writer, or a build, calls the function with the elements that each older version would read (`Lookalikes`). If the keys differ, it [marks the header](widened-float-splits-index.md) with the sizes of that version's records. A program whose records are no larger then throws `WrongTypeException` from its searches of that index.
 
@@ -16,9 +16,9 @@ The versions do not come from the registry, which does not show an older program
 
 What stays open:
 
-- The searcher has retired the component in which the elements differ. Any subset can be retired, which is too many to try. What is left to try is to have such a program announce its components in the header, as [a mixture of floats](two-widened-floats-hide-entry.md) is.
+- The searcher has retired the component in which the elements differ, and the entry is written after its check. Any subset can be retired, which is too many to try. What is left to try is to have such a program announce its components in the header, as [a mixture of floats](two-widened-floats-hide-entry.md) is.
 - The older program itself indexes the value, by a build or by putting its handle. It can't tell what a newer one's function gives. To refuse that would stop indexes that never look at the set.
-- A writer with the last release's client leaves no mark.
+- A writer with the last release's client leaves no mark, so only the check at `open` finds its entries.
 - The older program's `remove` of such an entry still throws, with no effect.
 
 **Tests.** In `OlderViewsTest`, `norDoTheyHideTheirEntryFromIt`, `aBuildWarnsTheOlderProgramToo` and `onlyTheVersionsToWhichAMapsKeysLookAlikeAreRefused` fail without the marks, and `elementsThatLookAlikeDoNotStopAnOlderProgramFromOpeningTheMap` without either change. On real processes, the search that first showed it now throws. `elementsThatDifferOnlyInARetiredComponentHideNoEntry` is expected to fail.

@@ -8,8 +8,8 @@
 
 **Cause.** A map's value was merged only with the one that had its key.
 
-**Fix.** If a number has left its key, and another key is given its rounding, that key gets its digits. That covers two keys that swap values too. If two different numbers could be meant, the write throws `WrongTypeException`. To refuse every such move would have stopped programs that work today.
+**Fix.** If a number has left its key, and another key is given its rounding, the write throws `WrongTypeException`. That covers two keys that swap values too. At first that key was given the digits, so as not to stop programs that work today, but [that changed new numbers](written-float-gets-others-digits.md).
 
-**Tests.** `OlderViewsTest.aNumberThatIsMovedToAnotherKeyKeepsItsDigits` and `theWriteIsRefusedIfEitherOfTwoMayHaveMoved` fail without the fix.
+**Tests.** `OlderViewsTest.aNumberThatMayHaveMovedToAnotherKeyNeitherLosesNorGainsDigits` and `theWriteIsRefusedIfEitherOfTwoMayHaveMoved` fail without the fix.
 
-**Cost.** A new number that only happens to equal a dropped one's rounding gets its digits, as in a list. A number that moves to another component or map is still stored as the program read it.
+**Cost.** An older program can't move such a number in one write. A number that moves to another component or map is still stored as the program read it.

@@ -10,11 +10,13 @@ import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Retired;
+import io.driftwood.client.typed.Schema;
 import io.driftwood.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An older program sees less of a record's sets and maps than is stored. */
@@ -46,6 +48,12 @@ class OlderViewsTest extends IndexCase {
         super(heap);
     }
 
+    /** The tests share a heap, whose declarations must not depend on their order. */
+    @BeforeEach
+    void declareTheOldestFirst() {
+        Schema.declare(heap, OldRoute.class, FirstDues.class);
+    }
+
     private @Nullable NewTariff rewritten(Map<String, Double> stored, Map<String, Float> written) {
         Program<OldTariff> older = open(OldTariff.class);
         Program<NewTariff> newer = open(NewTariff.class);
@@ -55,11 +63,16 @@ class OlderViewsTest extends IndexCase {
     }
 
     @Test
-    void aNumberThatIsMovedToAnotherKeyKeepsItsDigits() {
-        assertEquals(new NewTariff(Map.of("b", 0.1)), rewritten(Map.of("a", 0.1), Map.of("b", 0.1f)));
+    void aNumberThatMayHaveMovedToAnotherKeyNeitherLosesNorGainsDigits() {
+        assertThrows(WrongTypeException.class, () -> rewritten(Map.of("a", 0.1), Map.of("b", 0.1f)));
+        assertThrows(
+                WrongTypeException.class, () -> rewritten(Map.of("a", 0.1, "b", 0.2), Map.of("a", 0.2f, "b", 0.1f)));
+        assertThrows(
+                WrongTypeException.class,
+                () -> rewritten(Map.of("a", 0.99999999999, "b", 5.0), Map.of("a", 7f, "b", 1f)));
         assertEquals(
-                new NewTariff(Map.of("a", 0.2, "b", 0.1)),
-                rewritten(Map.of("a", 0.1, "b", 0.2), Map.of("a", 0.2f, "b", 0.1f)));
+                new NewTariff(Map.of("a", 0.1, "c", 2.0)),
+                rewritten(Map.of("a", 0.1, "b", 2.0), Map.of("a", 0.1f, "c", 2f)));
         assertEquals(new NewTariff(Map.of("b", (double) 0.3f)), rewritten(Map.of("a", 0.1), Map.of("b", 0.3f)));
     }
 
@@ -165,6 +178,7 @@ class OlderViewsTest extends IndexCase {
     void elementsThatDifferOnlyInARetiredComponentHideNoEntry() {
         Index<LastRoute, Integer> index = Index.of("stops", Integer.class, it -> it.stops.size());
         Program<NewRoute> writer = open(NewRoute.class, NEW);
+        writer.put("none", new NewRoute(Set.of()));
         Program<LastRoute> last = open(LastRoute.class, index);
         writer.put("k", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Oslo", 1))));
         try {
@@ -172,5 +186,38 @@ class OlderViewsTest extends IndexCase {
         } catch (WrongTypeException refusal) {
             assertFalse(refusal.mayHaveTakenEffect());
         }
+    }
+
+    @Test
+    void lookalikesDoNotHideThatAFunctionHasChanged() {
+        open(NewRoute.class, Index.of("empty", Boolean.class, it -> it.stops.isEmpty()))
+                .put("k", new NewRoute(Set.of(new NewStop("Hull", 1), new NewStop("Hull", 2))));
+        Index<OldRoute, Boolean> changed = Index.of("empty", Boolean.class, it -> !it.stops.isEmpty());
+        Program<OldRoute> older = open(OldRoute.class, changed);
+        assertThrows(WrongTypeException.class, () -> older.find(changed, true));
+    }
+
+    @Immutable
+    @HeapName("Load")
+    record FirstLoad(float weight, float limit, boolean open) {}
+
+    @Immutable
+    @HeapName("Load")
+    record SecondLoad(double weight, float limit, boolean open) {}
+
+    @Immutable
+    @HeapName("Load")
+    record ThirdLoad(double weight, double limit, boolean open) {}
+
+    @Test
+    void theOldestWriterWarnsAVersionThatHasWidenedSomeOfItsFloats() {
+        Index<SecondLoad, Boolean> room = Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit);
+        var first = open(FirstLoad.class, Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit));
+        var second = open(SecondLoad.class, room);
+        open(ThirdLoad.class, Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit))
+                .put("k", new ThirdLoad(0.1, 0.1, false));
+        assertEquals(List.of("k"), second.find(room, false));
+        first.put("k", new FirstLoad(0.1f, 0.1f, true));
+        assertThrows(WrongTypeException.class, () -> second.find(room, true));
     }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckProgress {
     private static final Duration LEAST_TIME = Duration.ofMillis(1);
 
+    /** Whether the index lacks a key of a value that has lookalikes. That stops only searches. */
+    volatile boolean lacksLookalikes;
+
     private volatile byte[] next = Keys.FIRST;
 
     // Guarded by this.

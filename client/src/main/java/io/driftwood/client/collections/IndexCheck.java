@@ -49,7 +49,11 @@ record IndexCheck(
     private static final int SUMS = 1 << 16;
 
     /** A key in a tree, and the id of its value. */
-    private record Link(byte[] key, long value) {}
+    private record Link(byte[] key, long value, boolean hasLookalikes) {
+        Link(byte[] key, long value) {
+            this(key, value, false);
+        }
+    }
 
     /** An entry of the map. */
     private record Entry(ByteBuffer key, long value) {
@@ -123,7 +127,7 @@ record IndexCheck(
         try (Scan scan = scan(index, Keys.FIRST)) {
             for (TreeNode leaf; (leaf = scan.nextNodeOfAnyTag()) != null; ) {
                 tryOn(leaf, needsValue, Index::keyInMap, (link, given) -> {
-                    if (given != null && !given.contains(link.key)) throw keys.mismatch();
+                    if (given != null && !link.hasLookalikes && !given.contains(link.key)) throw keys.mismatch();
                     if (given != null && given.size() == 1) return;
                     hasKey.put(Entry.behind(link), given == null ? key -> true : isProbablyAmong(given));
                     bytes.addAndGet((given == null ? 0L : given.size()) * Long.BYTES
@@ -155,11 +159,11 @@ record IndexCheck(
                 tryOn(leaf, link -> true, key -> key, (link, given) -> {
                     if (given == null) return;
                     given.forEach(onKey);
-                    for (byte[] key : given) expected.add(new Link(key, link.value));
-                    if (expected.size() >= MAX_LOOKED_UP_AT_ONCE) checkOff(expected);
+                    for (byte[] key : given) expected.add(new Link(key, link.value, link.hasLookalikes));
+                    if (expected.size() >= MAX_LOOKED_UP_AT_ONCE) checkOff(expected, progress);
                 });
                 if (expected.size() >= MAX_LOOKED_UP_AT_ONCE / 2 || !Keys.isBelow(leaf.high(), Keys.END))
-                    checkOff(expected);
+                    checkOff(expected, progress);
                 // An empty map says nothing of a function, so it is worth asking again.
                 boolean isEmpty = leaf.size() == 0 && leaf.ref().equals(map.root);
                 if (expected.isEmpty() && !isEmpty) progress.reach(leaf.high());
@@ -205,11 +209,10 @@ record IndexCheck(
                 View value = map.await(first.value);
                 // Otherwise it is a tombstone, or of a type that a newer program has added.
                 boolean isKnown = records.nameOf(value.type()) != null;
-                then.accept(
-                        first.link,
-                        isKnown
-                                ? keysOf(map.await(records.of(value, source::read)), toKeyInMap.apply(first.link.key))
-                                : null);
+                StoredRecord stored = isKnown ? map.await(records.of(value, source::read)) : null;
+                NavigableSet<byte[]> given = stored == null ? null : keysOf(stored, toKeyInMap.apply(first.link.key));
+                boolean hasLookalikes = stored != null && given != null && !keys.isProven() && stored.hasLookalikes();
+                then.accept(new Link(first.link.key, first.link.value, hasLookalikes), given);
             }
         }
     }
@@ -218,23 +221,27 @@ record IndexCheck(
         // Only an earlier release let a mutable value in, and it may have changed since.
         if (!value.isImmutable()) return null;
         try {
-            // The same function may have given its writer other keys, so it is no sign of a change.
-            return !keys.isProven() && value.hasLookalikes() ? null : keys.asDeclared(value, inMap);
+            return keys.asDeclared(value, inMap);
         } catch (RuntimeException mayBeOfANewerProgram) {
             return null;
         }
     }
 
     /** Empties the list. */
-    private void checkOff(List<Link> expected) {
+    private void checkOff(List<Link> expected, CheckProgress progress) {
         while (!expected.isEmpty()) {
             List<Link> some = expected.subList(Math.max(0, expected.size() - MAX_LOOKED_UP_AT_ONCE), expected.size());
             try (TypedScope scope = scope()) {
                 Source source = new Source(scope);
                 List<Lookup> found = map.await(Parts.all(some.stream().map(entry -> lookUp(source, entry.key))));
-                for (int i = 0; i < some.size(); i++)
-                    if (isAbsent(found.get(i)) && isMissing(scope, some.get(i)))
-                        throw mayBeDamaged() ? keys.damage() : keys.mismatch();
+                for (int i = 0; i < some.size(); i++) {
+                    Link link = some.get(i);
+                    if (link.hasLookalikes && progress.lacksLookalikes) continue;
+                    if (!isAbsent(found.get(i)) || !isMissing(scope, link)) continue;
+                    if (!link.hasLookalikes) throw mayBeDamaged() ? keys.damage() : keys.mismatch();
+                    // The same function may have given its writer other keys, so the map must still open.
+                    progress.lacksLookalikes = true;
+                }
             }
             some.clear();
         }

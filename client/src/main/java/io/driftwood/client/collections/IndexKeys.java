@@ -54,6 +54,11 @@ final class IndexKeys<V> {
 
     private final Set<String> widenedUnlisted;
 
+    /** Where this program has floats, and where it or an older one has. */
+    private final Set<String> ownFloats;
+
+    private final Set<String> allFloats;
+
     /** The {@link RoundingMarks} that stop this program's searches. */
     final Set<String> barringMarks;
 
@@ -84,6 +89,9 @@ final class IndexKeys<V> {
         mayRound = !own.isEmpty() || !widened.isEmpty();
         allWidened = new TreeSet<>(component == null ? widenedHere : Set.of());
         allWidened.addAll(widened);
+        ownFloats = own;
+        allFloats = new TreeSet<>(allWidened);
+        allFloats.addAll(own);
         barringMarks = new HashSet<>(own);
         barringMarks.removeAll(heaps.floats());
         ownMixture = allWidened.isEmpty() ? Set.of() : own;
@@ -183,10 +191,16 @@ final class IndexKeys<V> {
 
     /** Whether the value has too many mixtures to try, so that it matters which ones programs have. */
     boolean needsMixturesInUse(@Nullable StoredRecord value) {
-        return value != null
-                && allWidened.size() > MAX_MIXED_IN_EVERY_WAY
-                && !marked.containsAll(ofMixtures(allWidened))
+        if (value == null || allFloats.size() <= MAX_MIXED_IN_EVERY_WAY) return false;
+        Set<String> mixed = mixedIn(value);
+        return mixed.size() > MAX_MIXED_IN_EVERY_WAY
+                && !marked.containsAll(ofMixtures(mixed))
                 && roundedIn(value).size() > MAX_MIXED_IN_EVERY_WAY;
+    }
+
+    /** Where programs may differ in their floats. Only the value can show that a newer one has widened this program's own. */
+    private Set<String> mixedIn(StoredRecord value) {
+        return !ownFloats.isEmpty() && isReadOtherwise(value, Set.of()) ? allFloats : allWidened;
     }
 
     /**
@@ -195,17 +209,17 @@ final class IndexKeys<V> {
      * @param inUse the header's mixtures, if it {@link #needsMixturesInUse needs them}
      */
     Set<String> marksFor(@Nullable StoredRecord value, byte[] inMap, List<Set<String>> inUse) {
-        if (value == null || (allWidened.isEmpty() && !mayHaveLookalikes())) return Set.of();
+        if (value == null || (allFloats.isEmpty() && !mayHaveLookalikes())) return Set.of();
         Set<String> marks =
                 new HashSet<>(lookalikes.marksFor(value, type, marked, fewer -> hasOtherKeys(value, inMap, fewer)));
         if (!marked.containsAll(widenedUnlisted) && hasOtherKeys(value, inMap, allWidened))
             marks.addAll(widenedUnlisted);
-        if (allWidened.size() > 1
-                && !marked.containsAll(ofMixtures(allWidened))
+        Set<String> mixed = mixedIn(value);
+        if (mixed.size() > 1
+                && !marked.containsAll(ofMixtures(mixed))
                 && Stream.concat(mixtures(value), inUse.stream())
-                        .anyMatch(floats -> hasOtherKeys(value, inMap, floats))) marks.addAll(ofMixtures(allWidened));
-        if (!marked.containsAll(ofUntried(allWidened)) && needsMixturesInUse(value))
-            marks.addAll(ofUntried(allWidened));
+                        .anyMatch(floats -> hasOtherKeys(value, inMap, floats))) marks.addAll(ofMixtures(mixed));
+        if (!marked.containsAll(ofUntried(mixed)) && needsMixturesInUse(value)) marks.addAll(ofUntried(mixed));
         return Set.copyOf(marks);
     }
 
@@ -236,12 +250,18 @@ final class IndexKeys<V> {
     }
 
     private List<String> roundedIn(StoredRecord value) {
-        return allWidened.stream().filter(name -> isRounded(value, name)).toList();
+        return mixedIn(value).stream().filter(name -> isRounded(value, name)).toList();
     }
 
-    private boolean isRounded(StoredRecord value, String asFloat) {
+    private boolean isRounded(StoredRecord value, String name) {
+        Set<String> differingThere = new HashSet<>(ownFloats);
+        if (!differingThere.remove(name)) differingThere.add(name);
+        return isReadOtherwise(value, differingThere);
+    }
+
+    private boolean isReadOtherwise(StoredRecord value, Set<String> floats) {
         try {
-            return value.roundedOtherwise(type, Set.of(asFloat)) != null;
+            return value.roundedOtherwise(type, floats) != null;
         } catch (RuntimeException isRefusedOnceRounded) {
             return true;
         }
@@ -269,10 +289,13 @@ final class IndexKeys<V> {
     /** Throws if one of the header's marks says that this program's searches could miss an entry. */
     void checkNotBarredBy(Set<String> marks) {
         if (!Collections.disjoint(barringMarks, marks)) throw dependOnRounding("some values");
-        if (marks.stream().anyMatch(lookalikes::standsForThisProgram))
-            throw new WrongTypeException(
-                    "the keys of some values in the index " + this + " depend on elements of a Set, or keys"
-                            + " of a Map, that differ only in components which this program lacks. Upgrade this program");
+        if (marks.stream().anyMatch(lookalikes::standsForThisProgram)) throw dependOnLookalikes();
+    }
+
+    WrongTypeException dependOnLookalikes() {
+        return new WrongTypeException(
+                "the index " + this + " has other keys than this program gives some values. Those have elements"
+                        + " of a Set, or keys of a Map, that look alike to it. Upgrade this program. If the function has been changed, use another name");
     }
 
     WrongTypeException dependOnRounding(String values) {

@@ -309,6 +309,8 @@ final class Indexes<V> implements AutoCloseable {
         new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller, check);
         // It may have been empty, out of reach or not there when the map was opened.
         check.beforeSearch(progressOf(found.merger.tree));
+        if (progressOf(found.merger.tree).lacksLookalikes || found.keys.checkOfOwnMixture.lacksLookalikes)
+            throw found.keys.dependOnLookalikes();
         return new Kept<>(found.keys, found.merger);
     }
 

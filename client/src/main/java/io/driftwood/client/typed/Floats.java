@@ -58,7 +58,7 @@ public final class Floats {
     }
 
     /**
-     * A record's plain value, with a change to each number that no float is equal to. If this program reads it rounded, it is rounded the
+     * A record's plain value, with a change to each number that no float is equal to. If only this program reads it rounded, it is rounded the
      * other way, so that the true number lies between the two readings. If only the other program does, it is rounded as there.
      *
      * @return the very value that it was given, if there is no such number
@@ -84,7 +84,8 @@ public final class Floats {
         if (plain instanceof Double number) {
             float nearest = number.floatValue();
             if (Double.compare(nearest, number) == 0) return plain;
-            if (type == float.class || type == Float.class) return (double) Math.nextAfter(nearest, number);
+            if (type == float.class || type == Float.class)
+                return isFloatElsewhere ? plain : Double.valueOf(Math.nextAfter(nearest, number));
             return isFloatElsewhere ? Double.valueOf(nearest) : plain;
         }
         if (!(plain instanceof List<?> parts)) return plain;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A record keeps the components that come after those that the writer knows. The others are merged one by one.
- *   <li>A number that the writer has left as it read it keeps its digits, also if it has moved to another of its map's keys.
+ *   <li>A number that the writer has left as it read it keeps its digits.
  *   <li>A map's value is merged with the one that had its key. An element of a list or a set has no name, so it is recognised only if
  *       the writer has left it as it read it.
  *   <li>A record that the writer has left as it read it keeps the components that the writer has {@link Retired}.
@@ -343,7 +343,7 @@ sealed interface Structure {
                     merged.add(at(part).merge(was, next.get(entry).get(part)));
                 }
             }
-            if (values instanceof Rounded numbers) keepMovedDigits(numbers, old, matching, merged);
+            if (values instanceof Rounded numbers) refuseMovedDigits(numbers, old, matching, merged);
             // A set or a map shows the writer only one of those that look alike, so it has not chosen among them.
             Map<@Nullable Object, List<Integer>> lookalikes = new LinkedHashMap<>();
             for (int entry = 0; entry < old.size(); entry++)
@@ -363,30 +363,23 @@ sealed interface Structure {
             return merged;
         }
 
-        /** A number has moved if it has left one key, and another has been given what the writer read of it. */
-        private static void keepMovedDigits(
+        /** If a number has left one key, and another is given what the writer read of it, that may be the same number or a new one. */
+        private static void refuseMovedDigits(
                 Structure numbers, List<List<?>> old, Matching matching, List<@Nullable Object> merged) {
             BitSet stayed = new BitSet();
-            List<Integer> changed = new ArrayList<>();
+            Collection<@Nullable Object> changed = new HashSet<>();
             for (int at = 1; at < merged.size(); at += 2) {
                 int source = matching.sourceOf(at / 2);
                 if (source != Matching.NEW && Objects.equals(old.get(source).get(1), merged.get(at)))
                     stayed.set(source);
-                else changed.add(at);
+                else changed.add(merged.get(at));
             }
-            Map<Object, Collection<Object>> gone = new LinkedHashMap<>();
             for (int entry = 0; entry < old.size(); entry++) {
                 Object number = old.get(entry).get(1);
-                if (number != null && !stayed.get(entry))
-                    gone.computeIfAbsent(numbers.look(number, Sight.KNOWN), look -> new HashSet<>())
-                            .add(number);
-            }
-            for (int at : changed) {
-                Collection<Object> alike = gone.get(merged.get(at));
-                if (alike == null) continue;
-                if (alike.size() > 1)
-                    throw wouldLose("some of its numbers differ only in digits that this program does not read");
-                merged.set(at, alike.iterator().next());
+                if (number == null || stayed.get(entry) || !numbers.hasMore(number, Nulls.COUNT)) continue;
+                if (changed.contains(numbers.look(number, Sight.KNOWN)))
+                    throw wouldLose(
+                            "a number that may have moved to another key has digits that this program does not read");
             }
         }
 
