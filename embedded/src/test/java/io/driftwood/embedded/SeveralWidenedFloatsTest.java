@@ -105,8 +105,12 @@ class SeveralWidenedFloatsTest extends IndexCase {
         wide.put("a", new Wide(0.2, 0.2, 0.1, 0.1, 0.1, 0.1, 0.1));
         assertEquals(List.of("a"), mixed.find(MIXED, true));
         wide.put("b", new Wide(0.3, 0.3, 0.1, 0.1, 0.1, 0.1, 0.1));
-        assertEquals(List.of("a", "b"), mixed.find(MIXED, true));
-        assertEquals(List.of("a", "b"), open(Mixed.class, MIXED).find(MIXED, true));
+        // Entries with one key come in the order of their hashes, which depend on the map's root.
+        assertEquals(
+                List.of("a", "b"), mixed.find(MIXED, true).stream().sorted().toList());
+        assertEquals(
+                List.of("a", "b"),
+                open(Mixed.class, MIXED).find(MIXED, true).stream().sorted().toList());
         wide.put("c", new Wide(0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1));
         assertThrows(WrongTypeException.class, () -> mixed.find(MIXED, true));
     }
