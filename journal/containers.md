@@ -44,5 +44,5 @@ An archive of classes took the first from 0.37 s only to 0.33, because picocli's
 ## Warnings
 
 A tmpfs, a lack of epoll and too little memory are notices, since a test cluster may want any of them and must still pass `status --check`. A certificate is a notice from 30 days before its end, and a problem in
-its last week. `certs` dates each from 1970, so its length is unknown; and one that lasts two days would be a problem from its first second. So it is a problem only once less time is left than the node has been up.
+its last week. One that lasts two days would be a problem from its first second, so it is a problem only once half of its life has gone. At first that was [counted from the node's start](bugs/restart-clears-expiry-alarm.md).
 `/health` stays 200 after an expiry: a restart would lose the connections that still work.

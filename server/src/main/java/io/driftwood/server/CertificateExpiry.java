@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.transport.CertificateLife;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.HostWarning;
 import java.time.Duration;
@@ -18,45 +19,40 @@ final class CertificateExpiry {
     private static final Duration URGENT = Duration.ofDays(7);
     private static final String REMEDY = " Replace the certificates: see docs/operating/security.md.";
 
-    private final Map<String, Instant> ends;
-    private final Instant started;
+    private final Map<String, CertificateLife> lives;
 
-    /** @param ends as {@link Credentials#expiries} gives them */
-    CertificateExpiry(Map<String, Instant> ends, Instant started) {
-        this.ends = new TreeMap<>(ends);
-        this.started = started;
-    }
-
-    /** Itself, unless the certificates have been replaced by ones with these ends. */
-    CertificateExpiry following(Map<String, Instant> latest, Instant now) {
-        return ends.equals(latest) ? this : new CertificateExpiry(latest, now);
+    /** @param lives as {@link Credentials#expiries} gives them */
+    CertificateExpiry(Map<String, CertificateLife> lives) {
+        this.lives = new TreeMap<>(lives);
     }
 
     /** By the name of each certificate. It is negative for one that has expired. */
     Map<String, Duration> left(Instant now) {
         Map<String, Duration> left = new TreeMap<>();
-        ends.forEach((name, end) -> left.put(name, Duration.between(now, end)));
+        lives.forEach((name, life) -> left.put(name, Duration.between(now, life.end())));
         return left;
     }
 
     /** Their texts change once a day, so a log that tells of each change gives a daily reminder. */
     List<HostWarning> warnings(Instant now) {
         List<HostWarning> warnings = new ArrayList<>();
-        ends.forEach((name, end) -> {
+        lives.forEach((name, life) -> {
+            Instant end = life.end();
             Duration left = Duration.between(now, end);
             if (left.compareTo(NOTICE) > 0) return;
             String subject = "The " + name + "'s certificate ";
             if (left.isNegative()) warnings.add(new HostWarning(true, subject + "expired at " + end + "." + REMEDY));
             else
                 warnings.add(new HostWarning(
-                        isUrgent(left, now), subject + "expires at " + end + ", within " + days(left) + "." + REMEDY));
+                        isUrgent(left, Duration.between(life.issued(), now)),
+                        subject + "expires at " + end + ", within " + days(left) + "." + REMEDY));
         });
         return warnings;
     }
 
-    /** One that is made to last only days is no problem from its first second, but once half of its time here is gone. */
-    private boolean isUrgent(Duration left, Instant now) {
-        return left.compareTo(URGENT) < 0 && left.compareTo(Duration.between(started, now)) < 0;
+    /** One that is made to last only days is no problem from its first second, but once half of its life is gone. */
+    private static boolean isUrgent(Duration left, Duration age) {
+        return left.compareTo(URGENT) < 0 && left.compareTo(age) < 0;
     }
 
     private static String days(Duration left) {

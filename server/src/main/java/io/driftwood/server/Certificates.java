@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import io.driftwood.server.disk.DurableFiles;
 import io.driftwood.server.disk.OwnerOnly;
+import io.driftwood.transport.CertificateLife;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -42,7 +43,7 @@ public final class Certificates {
     private static final Instant LAST = Instant.parse("9999-12-31T23:59:59Z");
 
     private final SecureRandom random = new SecureRandom();
-    private final X500Name authorityName = new X500Name("CN=Driftwood authority " + secret(8));
+    private final X500Name authorityName = new X500Name(CertificateLife.authorityName(secret(8), Instant.now()));
     private final KeyPair authorityKeys = keys();
     private final Duration life;
 

@@ -49,7 +49,7 @@ final class ServerLife {
         this.endpoints = endpoints;
         budget = new MemoryBudget(budgetBytes);
         credentials = settings.credentials();
-        expiry = new CertificateExpiry(credentials.expiries(), Instant.now());
+        expiry = new CertificateExpiry(credentials.expiries());
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
                 .limitConnections(maxConnections())
                 .spaceTurns(() -> node == null ? 0 : node.turnSpacingNs());
@@ -75,7 +75,7 @@ final class ServerLife {
 
     /** Logs each warning as it first appears, and keeps them all for the node's reports. */
     private void review() {
-        expiry = expiry.following(credentials.expiries(), Instant.now());
+        expiry = new CertificateExpiry(credentials.expiries());
         List<HostWarning> latest = new ArrayList<>(expiry.warnings(Instant.now()));
         for (String notice : notices) latest.add(new HostWarning(false, notice));
         for (HostWarning warning : latest) {

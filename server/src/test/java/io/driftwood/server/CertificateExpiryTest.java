@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.transport.CertificateLife;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.HostWarning;
 import java.io.IOException;
@@ -27,7 +28,7 @@ class CertificateExpiryTest {
     @Test
     void itIsANoticeForAMonthAProblemForAWeekAndThenSaidToHaveExpired() {
         for (String name : List.of("node", "authority")) {
-            var expiry = new CertificateExpiry(Map.of(name, END), hoursBefore(9000));
+            var expiry = new CertificateExpiry(Map.of(name, new CertificateLife(hoursBefore(9000), END)));
             assertEquals(List.of(), expiry.warnings(hoursBefore(31 * 24)));
             HostWarning early = expiry.warnings(hoursBefore(29 * 24 + 1)).getFirst();
             assertFalse(early.isProblem());
@@ -42,9 +43,23 @@ class CertificateExpiryTest {
 
     @Test
     void aShortOneIsAProblemOnceHalfOfItsTimeIsGone() {
-        var expiry = new CertificateExpiry(Map.of("node", END), hoursBefore(24));
+        var expiry = new CertificateExpiry(Map.of("node", new CertificateLife(hoursBefore(24), END)));
         assertFalse(expiry.warnings(hoursBefore(13)).getFirst().isProblem());
         assertTrue(expiry.warnings(hoursBefore(11)).getFirst().isProblem());
+    }
+
+    @Test
+    void aNodeThatStartsLateInACertificatesLifeKnowsHowMuchIsGone(@TempDir Path top) throws IOException {
+        Certificates.make(top, Duration.ofDays(2));
+        Map<String, CertificateLife> lives =
+                Credentials.ofNode(top.resolve("node")).expiries();
+        for (int hours : new int[] {0, 23, 25, 47}) {
+            List<HostWarning> warnings =
+                    new CertificateExpiry(lives).warnings(Instant.now().plus(Duration.ofHours(hours)));
+            assertEquals(
+                    List.of(hours > 24, hours > 24),
+                    warnings.stream().map(HostWarning::isProblem).toList());
+        }
     }
 
     @Test
@@ -56,13 +71,13 @@ class CertificateExpiryTest {
                         + Files.readString(top.resolve("new/node/ca.pem")).replace("\n", "\r\n") + "# the end";
         for (String set : List.of("old", "new")) {
             Files.writeString(top.resolve(set + "/node/ca.pem"), both);
-            Map<String, Instant> ends =
+            Map<String, CertificateLife> ends =
                     Credentials.ofNode(top.resolve(set + "/node")).expiries();
             assertEquals(Set.of("node", "authority"), ends.keySet());
             Instant now = Instant.now();
             assertEquals(
                     set.equals("old") ? 2 : 0,
-                    new CertificateExpiry(ends, now).warnings(now).size());
+                    new CertificateExpiry(ends).warnings(now).size());
         }
     }
 }

@@ -14,7 +14,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +28,7 @@ record CredentialSet(
         String token,
         List<X509Certificate> ownChain,
         List<X509Certificate> authorities,
-        Map<String, Instant> expiries,
+        Map<String, CertificateLife> expiries,
         List<String> programDigests,
         List<String> operatorDigests) {
     static final CredentialSet NONE =

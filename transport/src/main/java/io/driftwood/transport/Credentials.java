@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateExpiredException;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -168,8 +167,8 @@ public final class Credentials {
         return trouble;
     }
 
-    /** When a node's own certificate ends, under "node", and when its authority's does, under "authority". */
-    public Map<String, Instant> expiries() {
+    /** The life of a node's own certificate, under "node", and that of its authority's, under "authority". */
+    public Map<String, CertificateLife> expiries() {
         return current.expiries();
     }
 

@@ -4,7 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -23,16 +22,19 @@ final class Pem {
     private Pem() {}
 
     /** Of the authorities, only that of this chain counts: an old one is left in the file while certificates are changed. */
-    static Map<String, Instant> expiries(String chainPem, String authoritiesPem) throws CertificateException {
+    static Map<String, CertificateLife> expiries(String chainPem, String authoritiesPem) throws CertificateException {
         List<X509Certificate> chain = certificates(chainPem);
-        Map<String, Instant> ends = new HashMap<>();
-        chain.stream().map(Pem::end).min(Comparator.naturalOrder()).ifPresent(end -> ends.put("node", end));
+        Map<String, CertificateLife> lives = new HashMap<>();
+        chain.stream()
+                .map(CertificateLife::of)
+                .min(Comparator.comparing(CertificateLife::end))
+                .ifPresent(life -> lives.put("node", life));
         certificates(authoritiesPem).stream()
                 .filter(authority -> isBehind(authority, chain))
-                .map(Pem::end)
-                .max(Comparator.naturalOrder())
-                .ifPresent(end -> ends.put("authority", end));
-        return Map.copyOf(ends);
+                .map(CertificateLife::of)
+                .max(Comparator.comparing(CertificateLife::end))
+                .ifPresent(life -> lives.put("authority", life));
+        return Map.copyOf(lives);
     }
 
     static boolean isBehind(X509Certificate authority, List<X509Certificate> chain) {
@@ -45,10 +47,6 @@ final class Pem {
     static boolean isWhole(String pem) {
         String between = BLOCK.matcher(pem).replaceAll("");
         return between.length() < pem.length() && !between.contains("--BEGIN");
-    }
-
-    private static Instant end(X509Certificate certificate) {
-        return certificate.getNotAfter().toInstant();
     }
 
     static List<X509Certificate> certificates(String pem) throws CertificateException {
