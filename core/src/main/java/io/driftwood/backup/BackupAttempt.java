@@ -28,6 +28,11 @@ final class BackupAttempt {
     /** How often to ask a member that has not come to the cut, which may never be committed. */
     private static final int MAX_POLLS = 500;
 
+    /** Twice this is well within the time after which a {@link BackupSource} gives up. */
+    private static final long KEEP_EVERY_NS = 4_000_000_000L;
+
+    private static final int KEEP_SINCE_PROTOCOL = 10;
+
     /** One shard's share of the attempt. */
     private static final class Part {
         final int shard;
@@ -40,6 +45,7 @@ final class BackupAttempt {
         long chunks;
         long bytes;
         int polls;
+        boolean wasReadLately;
 
         Part(int shard, String leader, String source) {
             this.shard = shard;
@@ -57,6 +63,7 @@ final class BackupAttempt {
 
     private final long token;
     private final List<Part> parts = new ArrayList<>();
+    private final ReadWindow window = new ReadWindow();
     private String name = "";
     private ClusterMap map = ClusterMap.EMPTY;
     private boolean wasTooSlow;
@@ -91,6 +98,7 @@ final class BackupAttempt {
                 .thenCompose(_ -> forEach(this::release))
                 .thenCompose(_ -> ask(null, AdminCommand.BACKUP, ""))
                 .thenAccept(this::checkSameShards)
+                .thenRun(this::keepCopiesSoon)
                 .thenCompose(_ -> forEach(this::copy))
                 .thenApply(_ -> new Manifest(
                         name,
@@ -165,18 +173,38 @@ final class BackupAttempt {
     }
 
     private CompletableFuture<?> copy(Part part) {
-        if (isOver) return part.copied;
+        window.add(() -> read(part));
+        return part.copied;
+    }
+
+    /** Among many shards on a slow link, a member may wait so long for its next read that it would give the backup up. */
+    private void keepCopiesSoon() {
+        if (map.protocol() < KEEP_SINCE_PROTOCOL) return;
+        parts.forEach(part -> part.wasReadLately = false);
+        loop.schedule(KEEP_EVERY_NS, () -> {
+            if (isOver) return;
+            for (Part part : parts) {
+                if (part.wasReadLately || part.copied.isDone()) continue;
+                var _ = ask(part.source, new BackupStep(part.shard, Kind.KEEP, token));
+            }
+            keepCopiesSoon();
+        });
+    }
+
+    private void read(Part part) {
+        if (isOver) return;
+        part.wasReadLately = true;
+        long askedNs = loop.nanoTime();
         var _ = ask(part.source, new BackupStep(part.shard, Kind.READ, token, part.index, part.term, part.chunks))
-                .thenAccept(answer -> take(part, answer))
+                .thenAccept(answer -> take(part, answer, loop.nanoTime() - askedNs))
                 .whenComplete((_, failure) -> {
                     if (failure == null || isOver) return;
                     failedCopies.merge(part.source, 1, Integer::sum);
                     part.copied.completeExceptionally(failure);
                 });
-        return part.copied;
     }
 
-    private void take(Part part, Reader answer) {
+    private void take(Part part, Reader answer, long tookNs) {
         if (isOver) return;
         boolean hasBegun = answer.bool();
         boolean isLast = answer.bool();
@@ -188,6 +216,7 @@ final class BackupAttempt {
         part.checksum.update(bytes);
         part.chunks += chunks;
         part.bytes += bytes.length;
+        window.answered(tookNs, chunks > 0);
         if (isLast) part.copied.complete(true);
         else
             loop.schedule(part.chunks > 0 ? READ_GAP_NS : POLL_NS, () -> {

@@ -68,6 +68,11 @@ public final class BackupSource {
                 replication.release(
                         step.shard(), step.token(), stoodStill -> request.answer(out -> out.bool(stoodStill)));
             case READ -> read(step, request);
+            case KEEP -> {
+                Reading reading = byShard.get(step.shard());
+                if (reading != null && reading.token == step.token()) reading.askedNs = loop.nanoTime();
+                request.answerText("");
+            }
             case END -> {
                 Reading reading = byShard.get(step.shard());
                 if (reading != null && reading.token == step.token()) end(step.shard(), reading);

@@ -17,6 +17,8 @@ record BackupStep(int shard, Kind kind, long token, long... numbers) {
         RELEASE(0),
         /** {@code INDEX TERM CHUNK}: answers {@code hasBegun:bool isLast:bool}, and a list of the chunks from that one on that are ready. */
         READ(3),
+        /** The copy is still wanted, though its next read must wait for its turn. */
+        KEEP(0),
         END(0);
 
         private final int numbers;

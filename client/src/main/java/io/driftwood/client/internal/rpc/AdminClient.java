@@ -42,6 +42,9 @@ public final class AdminClient {
         int sendings;
         int redirects;
 
+        /** A backup's step is not repeated on a link that stays up, until no more than this is left of its time. */
+        long repeatAtLeftNs = Long.MAX_VALUE;
+
         Question(long id, @Nullable String address, String command, byte[] arguments, Caller<byte[]> caller) {
             this.id = id;
             this.address = address;
@@ -87,7 +90,7 @@ public final class AdminClient {
         boolean again = question.sendings++ > 0;
         question.redirects = 0;
         if (question.address != null) {
-            send(question, maps.link(question.address));
+            sendToNode(question, maps.link(question.address), leftNs);
         } else {
             if (again) routes.suspect(Refs.DIRECTORY);
             Link coordinator = routes.toLeader(Refs.DIRECTORY);
@@ -98,6 +101,16 @@ public final class AdminClient {
             if (seed != null) send(question, seed);
         }
         loop.after(Math.min(leftNs, RESEND_NS), () -> repeat(question, deadlineNs));
+    }
+
+    /** Each repeat of a backup's read brings the whole answer again, so on a slow link they would crowd out the backup. */
+    private void sendToNode(Question question, Link node, long leftNs) {
+        if (AdminCommand.of(question.command) == AdminCommand.BACKUP) {
+            boolean isConnected = node.isConnected();
+            if (isConnected && leftNs > question.repeatAtLeftNs) return;
+            question.repeatAtLeftNs = isConnected ? leftNs - leftNs / 4 : leftNs;
+        }
+        send(question, node);
     }
 
     private void send(Question question, Link to) {
