@@ -23,6 +23,24 @@ class ShortCoordinatorsTest {
         play(true);
     }
 
+    /** Here the deaths and the restarts come every 5 s, and the shortage shows only once there is no room to sit out a lease. */
+    @Test
+    void coordinatorsDoNotEachHopeAfreshUntilTheHeapIsFull() {
+        try (PlannerScene scene = new PlannerScene(1, 1.5)) {
+            for (int round = 0; round < 40 && scene.expiries.isEmpty(); round++) {
+                scene.kill(Workload.DEFAULT_LEASE);
+                restartCoordinator(scene);
+                scene.run(5);
+            }
+            assertTrue(scene.expiries.getFirst().fill() < 0.95, scene.expiries::toString);
+        }
+    }
+
+    private static void restartCoordinator(PlannerScene scene) {
+        Machine coordinator = Objects.requireNonNull(scene.cluster.leaderOf(Refs.DIRECTORY));
+        coordinator.stop(() -> scene.world.after(SECOND, coordinator::start));
+    }
+
     private static void play(boolean restartsCoordinators) {
         try (PlannerScene scene = new PlannerScene(1, 3)) {
             scene.kill(Workload.DEFAULT_LEASE);
@@ -30,10 +48,7 @@ class ShortCoordinatorsTest {
             long cycles = scene.cluster.fullCycles();
             for (int round = 0; round < 40 && scene.cluster.fullCycles() == cycles; round++) {
                 scene.kill(Workload.DEFAULT_LEASE);
-                if (restartsCoordinators) {
-                    Machine coordinator = Objects.requireNonNull(scene.cluster.leaderOf(Refs.DIRECTORY));
-                    coordinator.stop(() -> scene.world.after(SECOND, coordinator::start));
-                }
+                if (restartsCoordinators) restartCoordinator(scene);
                 scene.run(10);
             }
             assertTrue(scene.cluster.fullCycles() > cycles, "no full cycle in 400 s");

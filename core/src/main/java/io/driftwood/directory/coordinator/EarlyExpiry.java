@@ -89,7 +89,7 @@ final class EarlyExpiry {
             int waits = safe.length > 1 ? WAITS_AMONG_DEATHS : silent > 1 ? 1 : 0;
             int shard = silent == 0 ? 0 : forecast.shardOutOfRoom(leadNs + gapNs, waits);
             if (shard == 0) hadRoomAtNs = nowNs;
-            if (shard == 0 || (safe.length > 0 && !(silent > 1 && mayWait(nowNs, minLeaseNs)))) return;
+            if (shard == 0 || (safe.length > 0 && !(silent > 1 && mayWait(nowNs, minLeaseNs, overdue)))) return;
             LOG.warn(
                     "Shard {} has no room to keep old garbage for {} silent programs, whose leases will end early",
                     shard,
@@ -108,9 +108,11 @@ final class EarlyExpiry {
 
     /**
      * While a cycle waits, no partial one frees young garbage. If there is no room for that, it is better to hope that the deaths
-     * stop. When they have not in a whole lease, the heap would otherwise fill for good.
+     * stop. When they have not in a whole lease, the heap would otherwise fill for good. A coordinator that is newer than that
+     * can't know for how long earlier ones have hoped, and may not last for a lease itself. It goes by the silences that they logged.
      */
-    private boolean mayWait(long nowNs, long minLeaseNs) {
-        return forecast.hasRoomWithoutCycles(minLeaseNs) || nowNs - hadRoomAtNs > minLeaseNs;
+    private boolean mayWait(long nowNs, long minLeaseNs, Set<Integer> overdue) {
+        boolean hasHopedEnough = nowNs <= minLeaseNs ? !overdue.isEmpty() : nowNs - hadRoomAtNs > minLeaseNs;
+        return forecast.hasRoomWithoutCycles(minLeaseNs) || hasHopedEnough;
     }
 }

@@ -99,8 +99,7 @@ public final class GcCoordinator {
         // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
         boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
         tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
-        if (IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent)
-                || IntStream.of(cycle.waitingForPrograms()).anyMatch(this::isProgramAbsent)) {
+        if (isStuck(cycle)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");
         } else if (awaitsPrograms && cycle.hasAnyGivenUp(tracker.latest(cycle.shards))) {
@@ -118,6 +117,14 @@ public final class GcCoordinator {
      */
     public void fence(Consumer<int[]> then) {
         fences.await(then);
+    }
+
+    private boolean isStuck(GcCycle running) {
+        // Q5: a partial cycle that waited too would put the full one off for a lease, and no successor would know of
+        // the wait (Q6).
+        boolean mayWait = waitsForSilentPrograms && running.boundary.isNone();
+        return IntStream.of(running.shards).anyMatch(tracker::isShardAbsent)
+                || (!mayWait && IntStream.of(running.waitingForPrograms()).anyMatch(tracker::isProgramSilent));
     }
 
     private boolean isProgramAbsent(int program) {

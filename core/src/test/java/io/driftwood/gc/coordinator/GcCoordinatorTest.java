@@ -1,5 +1,6 @@
 package io.driftwood.gc.coordinator;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -33,6 +34,7 @@ class GcCoordinatorTest implements DirectoryView {
     private long cycle;
     private Phase phase = Phase.SWEPT;
     private long cycleToGiveUp;
+    private int justHeard;
 
     GcCoordinatorTest() {
         int[] nodes = {1};
@@ -71,6 +73,21 @@ class GcCoordinatorTest implements DirectoryView {
         assertEquals(List.of(waiting), completedInFull);
         assertFalse(coordinator.waitsForSilentPrograms());
         assertEquals(waiting + 1, boundaries.getLast());
+    }
+
+    @Test
+    void aPartialCycleThatIsUnderWayDoesNotWaitInItsPlace() {
+        run(10);
+        justHeard = 2;
+        programs = new ExpiredPrograms(2, new int[] {1, 2});
+        run(10);
+        assertEquals("ROOTS", coordinator.status().phase());
+        assertFalse(coordinator.status().boundary().isNone());
+
+        coordinator.waitForSilentPrograms(true);
+        justHeard = 0;
+        run(10);
+        assertArrayEquals(new int[] {1, 2}, awaited);
     }
 
     @Test
@@ -197,6 +214,7 @@ class GcCoordinatorTest implements DirectoryView {
 
     @Override
     public long silenceNs(int program) {
+        if (program == justHeard) return 0;
         return Long.MAX_VALUE;
     }
 }
