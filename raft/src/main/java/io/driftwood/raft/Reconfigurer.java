@@ -6,6 +6,7 @@ import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.IncarnationQueryMessage;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -251,10 +252,13 @@ final class Reconfigurer {
     /**
      * R10. Until a voter's removal is committed, a recovery counts it with the silent. So if the rest are no majority
      * without it, and one of them stops just then, the group waits for a silent node. A sound voter therefore stays until
-     * that node answers or is suspended (R9). One that fails goes at once, before the leader would have to step down.
+     * that node answers or is to be dropped (R9). One that fails goes at once, before the leader would have to step down.
      */
     private boolean isStillNeeded(Leader leader, Progress leaving) {
         return canLead(leaving)
+                && Collections.disjoint(
+                        context.outwaited().leftToLeaders(),
+                        Configuration.nodes(log.configuration().voters()))
                 && !leader.isHeldUpBy(leaving)
                 && votersWithout(leader, leaving, this::isPresent)
                         < log.configuration().majority();

@@ -64,6 +64,16 @@ class LeavingVoterTest {
     }
 
     @Test
+    void withNoCoordinatorItGoesOnceTheSilentVoterIsOutwaitedAndSoDoesThatOne() {
+        Cluster cluster = promoting(1, 3, 3);
+        cluster.run(2000);
+        cluster.node(1).deliver(replication -> replication.outwaited(List.of(3), false));
+        cluster.await("removal", () -> voters(cluster).size() < 4);
+        assertEquals(List.of(1, 3, 4), voters(cluster));
+        cluster.await("suspension", () -> voters(cluster).equals(List.of(1, 4)));
+    }
+
+    @Test
     void itStaysUntilTheSilentVoterAnswers() {
         Cluster cluster = promoting(1, 3, 3);
         cluster.run(5000);

@@ -1,5 +1,7 @@
 package io.driftwood.directory.placement;
 
+import static io.driftwood.directory.placement.PlacementModel.LEVELS;
+
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
@@ -12,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * if that would waste memory, or heap up data on one node. Only groups at full strength are touched.
  */
 final class Balancer {
-    private static final List<Function<NodeModel, FailureDomain>> LEVELS =
-            List.of(node -> node.zone, node -> node.rack, node -> node.host);
-
     private final PlacementModel model;
     private final CapacityGauge gauge;
     private int steps;

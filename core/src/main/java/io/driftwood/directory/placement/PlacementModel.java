@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's working copy. */
 final class PlacementModel {
+    static final List<Function<NodeModel, FailureDomain>> LEVELS =
+            List.of(node -> node.zone, node -> node.rack, node -> node.host);
+
     private static final int MAX_SHARDS_FOR_LOOPS = 64;
 
     /** The most groups that are copied to one node at once. */
