@@ -429,6 +429,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [held-records-fill-heap-again](held-records-fill-heap-again.md) | small records that were not all numbers filled the Java heap | fixed |
 | [idle-wait-counted-as-latency](idle-wait-counted-as-latency.md) | the metrics counted a wait for a message as a transaction's time | fixed |
 | [index-of-another-component](index-of-another-component.md) | two accessors opened under one index's name | fixed |
+| [kept-voter-no-coordinator](kept-voter-no-coordinator.md) | beside a leaving voter, a leader with no coordinator never dropped a dead one | fixed |
 | [killed-loader-keeps-locks](killed-loader-keeps-locks.md) | the locks of a killed program lasted for seconds if it had a backlog | fixed |
 | [large-transactions-refuse-each-other](large-transactions-refuse-each-other.md) | large transactions that share no object are refused on crowded nodes | **open** |
 | [large-value-not-replaced](large-value-not-replaced.md) | a second put of a mutable value of 1.7 MB is over the limit of a request | fixed |
@@ -437,6 +438,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [last-of-directory-needs-salvage](last-of-directory-needs-salvage.md) | a node that is lost while another is suspended takes a salvage | open |
 | [last-release-cannot-skip-other-record](last-release-cannot-skip-other-record.md) | a client of the last release could not read a value whose newer component it should have ignored | fixed |
 | [late-command-undoes-a-later-one](late-command-undoes-a-later-one.md) | a copy of an operator's command that came late undid the next command | fixed |
+| [late-embedded-blames-jar](late-embedded-blames-jar.md) | a test that asked for an embedded cluster too late was told that the jar was missing | fixed |
 | [late-hand-over-voids-pledges](late-hand-over-voids-pledges.md) | a failed election leaves two stopped nodes waiting for a dead zone | **open** |
 | [late-offload-thread](late-offload-thread.md) | a shortage of threads could end a running node | fixed |
 | [late-redeem-loses-object](late-redeem-loses-object.md) | a ticket was spent for a scope that had closed | fixed |
@@ -519,8 +521,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | fixed |
 | [searches-refused-beside-dead-shard](searches-refused-beside-dead-shard.md) | a map that was opened in an outage answered no search | fixed |
 | [second-plan-splits-cluster](second-plan-splits-cluster.md) | apply succeeded on a directory that had another plan | fixed |
+| [second-salvage-loses-slot-sharer](second-salvage-loses-slot-sharer.md) | of two live ids in one slot, a second salvage kept only the later | fixed |
 | [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
+| [shared-slot-keeps-garbage](shared-slot-keeps-garbage.md) | two objects that a salvage has left in one slot keep each other alive | open |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |
 | [shrunk-cluster-runs-out-of-heap](shrunk-cluster-runs-out-of-heap.md) | after a drain, leases and prepared transactions ran nodes out of Java heap | fixed |
 | [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
@@ -563,10 +567,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
 | [two-moves-one-host](two-moves-one-host.md) | a move and a repair at once put two of a shard's three voters on one host | open |
+| [two-moves-one-zone](two-moves-one-zone.md) | a leaving voter that was kept gave its zone a majority for a whole repair | fixed |
 | [two-sponsors](two-sponsors.md) | one snapshot went on with two sponsors, and a confirmed write was lost | fixed |
 | [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
 | [two-stops-converted](two-stops-converted.md) | directories of two stops of format 2 or 3 are converted together | **open** |
 | [two-widened-floats-hide-entry](two-widened-floats-hide-entry.md) | a version that had widened only some floats missed an entry | fixed |
+| [uncounted-calls-outgrow-heap](uncounted-calls-outgrow-heap.md) | a map's puts, and small writes, filled the Java heap while they waited | fixed |
 | [undo-after-interrupted-rm](undo-after-interrupted-rm.md) | `convert undo` takes partly deleted old files for whole ones once their inventory is gone | fixed |
 | [undo-splits-cluster](undo-splits-cluster.md) | undo took some directories back, and left the rest | fixed |
 | [undo-takes-partial-files](undo-takes-partial-files.md) | `convert undo` took partly deleted old files for whole ones | fixed |

@@ -37,6 +37,11 @@ public final class ForwarderLayout {
         return ids;
     }
 
+    /** The id whose reference this field of a live slot is, whatever the slot has. */
+    public static long holderOf(Heap heap, int slot, int field) {
+        return heap.type(slot) == ObjectLayout.FORWARDER ? idsAt(heap, slot)[field] : heap.refAt(slot);
+    }
+
     /** Those of the forwarder in this slot, by id. */
     public static SortedMap<Long, Long> targetsAt(Heap heap, int slot) {
         SortedMap<Long, Long> targets = new TreeMap<>();

@@ -140,17 +140,19 @@ final class FoundingScan {
             if (followsEdges && field < ObjectLayout.refs(heap.header(slot))) {
                 long target = heap.getRef(slot, field);
                 if (target != Refs.NULL && !heap.contains(target))
-                    check(new Referrer(target, Referrer.Kind.OBJECT, holder(type), field, type, ""));
+                    check(new Referrer(
+                            target,
+                            Referrer.Kind.OBJECT,
+                            ForwarderLayout.holderOf(heap, slot, field),
+                            field,
+                            type,
+                            ""));
                 field++;
                 return;
             }
         }
         slot++;
         field = 0;
-    }
-
-    private long holder(int type) {
-        return type == ObjectLayout.FORWARDER ? ForwarderLayout.idsAt(heap, slot)[field] : heap.refAt(slot);
     }
 
     private void noteObject(int type) {

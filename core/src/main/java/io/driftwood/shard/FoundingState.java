@@ -106,13 +106,12 @@ final class FoundingState {
     /** Takes the body of a {@link RecordKind#RELINK} record. */
     void relink(Reader record, ShardState state) {
         boolean hasLost = record.bool();
-        boolean isEmptied = record.bool();
         RelinkMessage found = RelinkMessage.read(record);
         // Once the step is over, the object may move on, or be freed.
         if (found.step() != step) return;
         Relinker relinker = new Relinker(state);
         for (int i = 0; i < found.ids().length; i++)
-            relinker.relink(found.ids()[i], found.copies()[i], phase == FoundingPhase.RELINK, hasLost, isEmptied);
+            relinker.relink(found.ids()[i], found.copies()[i], phase == FoundingPhase.RELINK, hasLost);
     }
 
     /** Takes the body of a {@link RecordKind#DISOWN} record. A later founding would otherwise take these for the latest copies. */

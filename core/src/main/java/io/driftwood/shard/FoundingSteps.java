@@ -140,9 +140,7 @@ final class FoundingSteps {
     void relink(Link from, RelinkMessage found) {
         if (!map().ancestry().isFounding() || step() != found.step() || !log.admitsWaiter(Priority.SYSTEM)) return;
         int shard = state.heap.shard();
-        Writer body = new Writer()
-                .bool(mayHaveLostWrites(shard))
-                .bool(map().ancestry().isEmptied(shard));
+        Writer body = new Writer().bool(mayHaveLostWrites(shard));
         found.write(body);
         if (!log.add(RecordKind.RELINK, Reader.of(body.toArray()), Priority.SYSTEM)) return;
         log.afterApply(() -> {

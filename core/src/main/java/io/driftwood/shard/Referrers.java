@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.heap.ForwarderLayout;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Referrer;
@@ -110,7 +111,12 @@ final class Referrers {
             long ref = heap.getRef(slot, field);
             if (isWanted(ref))
                 found.add(new Referrer(
-                        ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, ObjectLayout.type(header), ""));
+                        ref,
+                        Referrer.Kind.OBJECT,
+                        ForwarderLayout.holderOf(heap, slot, field),
+                        field,
+                        ObjectLayout.type(header),
+                        ""));
             field++;
         }
         return true;

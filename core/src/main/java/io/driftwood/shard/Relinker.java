@@ -28,16 +28,15 @@ final class Relinker {
      *
      * @param isLatest whether the copy's shard has lost nothing, so that the object can't have moved on from there
      * @param hasLost whether this shard may have lost writes. If not, an id that it lacks is garbage
-     * @param isEmptied whether it has lost everything
      */
-    void relink(long id, long copy, boolean isLatest, boolean hasLost, boolean isEmptied) {
+    void relink(long id, long copy, boolean isLatest, boolean hasLost) {
         int slot = Refs.slot(id);
         if (forwarders.targetOf(id) != Refs.NULL) {
             if (isLatest) forwarders.shorten(id, forwarders.targetOf(id), copy);
         } else if (hasLost && heap.contains(id)) {
             // This state is from before the object left.
             if (heap.type(slot) <= ObjectLayout.MAX_USER_TYPE || heap.isBlank(id)) forwarders.forward(slot, copy);
-        } else if (hasLost && heap.isLost(id) && makeWayFor(id, isEmptied)) {
+        } else if (hasLost && heap.isLost(id) && makeWayFor(id)) {
             SortedMap<Long, Long> targets = targetsAt(slot);
             targets.put(id, copy);
             put(slot, targets);
@@ -52,9 +51,10 @@ final class Relinker {
     }
 
     /** Returns whether the id's slot is now free, or has a forwarder that it can share. */
-    private boolean makeWayFor(long id, boolean isEmptied) {
+    private boolean makeWayFor(long id) {
         int slot = Refs.slot(id);
-        if (!heap.live().get(slot)) return true;
+        // An earlier salvage may have left both ids alive, so neither displaces the other.
+        if (!heap.live().get(slot) || heap.type(slot) == ObjectLayout.FORWARDER) return true;
         long occupant = heap.refAt(slot);
         long origin = heap.origin(slot);
         if (Refs.era(occupant) == heap.era() && heap.isLocal(origin) && canMove(slot)) {
@@ -62,12 +62,12 @@ final class Relinker {
             forwarders.shorten(origin, occupant, copyOf(slot, origin));
             edges.free(slot);
         } else if (Refs.generation(occupant) > Refs.generation(id)) {
-            // Of two ids with one slot, the earlier had been freed.
+            // The id had been freed before this object was made.
             return false;
-        } else if (isEmptied || heap.isBlank(occupant)) {
-            // An emptied shard has only what has been relinked, and no blank will ever be filled.
+        } else if (heap.isBlank(occupant)) {
+            // Nothing will ever fill it.
             edges.free(slot);
-        } else if (heap.type(slot) != ObjectLayout.FORWARDER) {
+        } else {
             // It may be the only way to much else in the state that the shard has gone back to.
             if (origin != Refs.NULL || !canMove(slot)) return false;
             forwarders.forward(slot, copyOf(slot, occupant));
@@ -100,9 +100,10 @@ final class Relinker {
 
     /** Leaves the slot with a forwarder for just these ids, or free. */
     private void put(int slot, SortedMap<Long, Long> targets) {
-        if (heap.live().get(slot) && !targets.containsKey(heap.refAt(slot))) edges.free(slot);
+        long first = targets.isEmpty() ? Refs.NULL : targets.firstKey();
+        if (heap.live().get(slot) && heap.refAt(slot) != first) edges.free(slot);
         if (targets.isEmpty()) return;
-        if (!heap.live().get(slot)) heap.adoption().reinstate(targets.firstKey());
+        if (!heap.live().get(slot)) heap.adoption().reinstate(first);
         Writer image = ForwarderLayout.write(targets, new Writer());
         edges.replace(slot, image.array(), 0, image.length());
     }

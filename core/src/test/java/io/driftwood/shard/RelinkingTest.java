@@ -18,6 +18,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
@@ -216,14 +217,12 @@ class RelinkingTest {
         goBack();
         assertTrue(relinks(earlier + 1, remote(1)));
         long body = targetOf(earlier);
-        send(new StepMessage(++step, FoundingPhase.SURVEY));
-        changeMap(map -> map.withAncestry(new Ancestry(1, 0, 0, false, THIS, NONE)));
+        open();
 
         Writer shorten = new Writer();
         new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.SHORTEN, 0).write(shorten);
         rig.fromOtherShard(
                 MessageType.MOVE, shorten.i64(earlier + 1).i64(remote(1)).i64(remote(2)));
-        rig.startAnotherProgram();
         rig.setRef(holder, 0, earlier + 1);
         censusAfterCycle(1);
         assertEquals(remote(2), targetOf(earlier + 1));
@@ -264,16 +263,34 @@ class RelinkingTest {
     }
 
     @Test
-    void anEmptiedShardGivesASlotToTheLatestIdThatHadIt() {
+    void anEmptiedShardRelinksEveryIdOfASlotInAnyOrder() {
         upgrade();
         salvage(NONE, THIS);
         offers(FoundingPhase.RELINK);
-        long garbage = Refs.of(Rig.SHARD, 5000, 3);
-        long live = Refs.of(Rig.SHARD, 5000, 4);
-        assertTrue(relinks(garbage, remote(1)));
-        assertTrue(relinks(live, remote(2)));
-        assertFalse(relinks(garbage, remote(1)));
-        assertArrayEquals(new long[] {remote(2)}, rig.follower.edges(live));
+        long first = Refs.of(Rig.SHARD, 5000, 3);
+        for (int i : new int[] {1, 2, 0}) assertTrue(relinks(first + i, remote(1 + i)));
+        for (int i = 0; i < 3; i++) assertEquals(remote(1 + i), targetOf(first + i));
+
+        List<Referrer> found = new ArrayList<>();
+        rig.leader.findReferrers(new long[] {remote(3)}, found::addAll);
+        rig.settle();
+        assertEquals(List.of(first + 2), found.stream().map(Referrer::holder).toList());
+    }
+
+    @Test
+    @KnownBug("shared-slot-keeps-garbage")
+    void anObjectThatHasMadeWayIsFreedThoughTheOtherIdOfItsSlotLives() {
+        upgrade();
+        long earlier = rig.allocate();
+        long holder = rig.allocate(Refs.NULL);
+        rig.setRoot(holder);
+        goBack();
+        assertTrue(relinks(earlier + 1, remote(1)));
+        long body = targetOf(earlier);
+        open();
+        rig.setRef(holder, 0, earlier + 1);
+        for (int cycle = 1; cycle <= 3; cycle++) censusAfterCycle(cycle);
+        assertFalse(rig.follower.contains(body));
     }
 
     @Test
@@ -319,6 +336,12 @@ class RelinkingTest {
         changeMap(map -> map.withAncestry(new Ancestry(map.ancestry().era() + 1, 0, 0, true, older, emptied)));
         offers(FoundingPhase.DROP);
         offers(FoundingPhase.SETTLE);
+    }
+
+    private void open() {
+        send(new StepMessage(++step, FoundingPhase.SURVEY));
+        changeMap(map -> map.withAncestry(new Ancestry(1, 0, 0, false, THIS, NONE)));
+        rig.startAnotherProgram();
     }
 
     private void goBack() {

@@ -162,8 +162,7 @@ final class FoundingCheck implements ShardObserver {
         if (shadows.contains(id) && shadows.edges(id)[0] == copy) {
             world.count("founding: an id is relinked");
             if (!hadMovedOn(id)) fail("the copy of a move that was called off is used", Refs.format(id));
-        } else if (givenOrigins.values().stream().noneMatch(other -> isLaterInSlot(other, id))
-                && givenImages.keySet().stream().noneMatch(other -> isLaterInSlot(other, id))) {
+        } else if (givenImages.keySet().stream().noneMatch(other -> isLaterInSlot(other, id))) {
             fail("an object was lost with its birthplace", Refs.format(id));
         }
     }
