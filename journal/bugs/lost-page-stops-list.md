@@ -8,10 +8,12 @@
 
 **Cause.** The link to the page had survived on another shard, and links were never changed.
 
-**Fix.** Before a program keeps a link to a page or a branch from before a loss, it reads that part. If it is lost, the program clears the link. The list is then as if the link had been lost too, which it already coped with.
+**Fix.** The search for the end counts a lost page as full if a later page or branch is linked. Otherwise the list ends there. An add, or a transaction that needs the end, then replaces the lost part with an empty one. A read of an element replaces nothing, and throws `LostException`.
+
+The first fix cleared every link to a lost part that any call met. So lost elements read as null. And if the header's hint of the full pages lagged, the list ended at a lost middle page, which hid those after it.
 
 To put a full page of nulls there was rejected. It would give no index twice, but would make the list longer than it had ever been.
 
-**Tests.** `AfterALossTest.aListWhosePageWasLostIsShorterAndGrowsAgain` fails without the fix.
+**Tests.** In `AfterALossTest`, `aListWhosePageWasLostIsShorterAndGrowsAgain` fails without a fix, and `aListsLostMiddlePageHidesNoLaterOne` with the first one.
 
-**Cost.** One more read for each such part, once in each program, so `findPages` needs those pages' shards. A lost page's elements read as null, or as beyond the end, where they threw.
+**Cost.** One more read for each part from before a loss, once in each program. Once a lost last branch has been replaced, its elements read as null.

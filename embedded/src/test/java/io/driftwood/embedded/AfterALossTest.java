@@ -42,6 +42,8 @@ class AfterALossTest {
     @Immutable
     record Booking(long id, long kilos) {}
 
+    private static final int LIST_BRANCH = 0xF001;
+    private static final int LIST_PAGE = 0xF002;
     private static final Index<Booking, Long> BY_KILOS = Index.of("kilos", Long.class, Booking::kilos);
 
     private final LossyCluster cluster = new LossyCluster();
@@ -174,6 +176,7 @@ class AfterALossTest {
             Ref header = requireNonNull(after.raw().getRoot(name));
             HeapList<Booking> list = HeapList.open(schema, header, Booking.class);
             if (name.equals("walked")) assertEquals(1, list.findPages());
+            assertThrows(LostException.class, () -> list.get(after, 0));
             assertEquals(0, list.add(after, new Booking(1, 1)));
             HeapList<Booking> same = HeapList.open(schema, header, Booking.class);
             after.update(tx -> same.append(tx, new Booking(2, 2)));
@@ -182,6 +185,43 @@ class AfterALossTest {
         }
         Ref sound = requireNonNull(after.raw().getRoot("sound"));
         assertEquals(1, HeapList.open(schema, sound, Booking.class).size(after), "a page outlasts its lost element");
+    }
+
+    /** Nobody waits for the header's hint of how many pages are full, so it may lag. */
+    @Test
+    void aListsLostMiddlePageHidesNoLaterOne() {
+        Schema former = Schema.declare(cluster.connect(), Booking.class);
+        TypedScope before = former.scope();
+        Scope raw = before.raw();
+        Draft branch = Draft.of(LIST_BRANCH, 1024, 0, 0);
+        HeapList<Booking> made = Stream.generate(() -> HeapList.create(former, Booking.class, 1, 1))
+                .filter(each -> each.ref().homeShard() != lossy)
+                .findFirst()
+                .orElseThrow();
+        for (int page = 1; page <= 3; page++) {
+            Ref element = before.allocate(onHealthy, Booking.class, new Booking(page, page))
+                    .ref();
+            branch.setRef(
+                    page,
+                    raw.allocate(
+                            page == 2 ? onHealthy : onLossy,
+                            Draft.of(LIST_PAGE).refs(element).longs(1)));
+        }
+        raw.setRef(made.ref(), 1, raw.allocate(onHealthy, branch));
+        raw.setRoot("list", made.ref());
+        cluster.loseAllOf(lossy);
+
+        Schema schema = Schema.declare(cluster.connect(), Booking.class);
+        TypedScope after = schema.scope();
+        Ref header = requireNonNull(after.raw().getRoot("list"));
+        HeapList<Booking> list = HeapList.open(schema, header, Booking.class);
+        assertEquals(new Booking(2, 2), list.get(after, 2));
+        assertEquals(3, list.size(after));
+        list.findPages();
+        assertThrows(LostException.class, () -> list.get(after, 3));
+        assertEquals(3, HeapList.open(schema, header, Booking.class).add(after, new Booking(4, 4)));
+        assertEquals(new Booking(4, 4), list.get(after, 3));
+        assertThrows(LostException.class, () -> list.get(after, 1));
     }
 
     /** Its header survives, and says that the first page is full. */

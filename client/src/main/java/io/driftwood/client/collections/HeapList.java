@@ -417,7 +417,7 @@ public final class HeapList<T> implements AutoCloseable {
     private boolean isInside(@Nullable Context caller, long index) {
         if (index >= 0 && index < pages(caller).knownSize.get()) return true;
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
-            return index >= 0 && index < learnSize(scope);
+            return index >= 0 && end(scope).isAfter(scope, index);
         }
     }
 

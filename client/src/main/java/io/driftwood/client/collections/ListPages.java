@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a list's pages, and makes them when they are first needed. As with the blocks of an inode, a short list needs no
- * branches. A link never changes once it is set, so the program keeps each one that it has seen. Only one to a lost part is cleared, and
- * that is never kept.
+ * branches. A link never changes once it is set, so the program keeps each one that it has seen. Only one to a lost part at the end is
+ * replaced, and that is never kept.
  *
  * <pre>
  * header -> page 0
@@ -142,7 +142,8 @@ final class ListPages implements AutoCloseable {
     private @Nullable Part learnChild(
             @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         try (Scope scope = Parts.scopeFor(heap, caller)) {
-            Ref found = unlessLost(scope, parent, field, scope.getRef(parent.ref, field));
+            Ref found = scope.getRef(parent.ref, field);
+            if (found != null) checkNotLost(scope, found);
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
             if (found == null && caller instanceof TypedTransaction tx) {
                 found = linkIfThereIsRoom(tx, parent.ref, field, page, fanOut);
@@ -153,20 +154,46 @@ final class ListPages implements AutoCloseable {
         }
     }
 
-    /** Clears a link to a lost part, which leaves the list as if the loss had taken the link too. Returns the link as it then is. */
-    private @Nullable Ref unlessLost(Scope scope, Part parent, int field, @Nullable Ref child) {
-        if (child == null || !heap.mayBeFromBeforeALoss(child) || !isLost(scope, child)) return child;
-        try {
-            Parts.reshape(() -> scope.compareAndSetRef(parent.ref, field, child, null));
-        } catch (BadArgumentException isABackup) {
-            return null;
+    /**
+     * For a page that was found to be lost, itself or with its branch. Tells whether a later part is linked, which shows that it was full.
+     *
+     * @param replaces whether an empty part takes the lost one's place otherwise. That is one step, since others may go by that link
+     */
+    boolean goesOnAfterLost(Context caller, int page, boolean replaces) {
+        try (Scope scope = Parts.scopeFor(heap, caller)) {
+            return goesOnAfterLost(scope, page, replaces);
         }
-        return scope.getRef(parent.ref, field);
     }
 
-    private static boolean isLost(Scope scope, Ref part) {
+    private boolean goesOnAfterLost(Scope scope, int page, boolean replaces) {
+        List<Integer> path =
+                page == 0 ? List.of(0) : page < FAN_OUT ? List.of(1, page) : List.of(2, page / FAN_OUT, page % FAN_OUT);
+        Ref part = header.ref;
+        for (int depth = 0; depth < path.size() && part != null; depth++) {
+            View parent = scope.read(part);
+            int field = path.get(depth);
+            for (int later = field + 1; later < parent.refCount(); later++)
+                if (parent.getRef(later) != null) return true;
+            Ref child = parent.getRef(field);
+            if (child != null && isLost(scope, child)) {
+                int fanOut = depth == path.size() - 1 ? 0 : FAN_OUT;
+                if (replaces)
+                    Parts.reshape(
+                            () -> scope.compareAndSetRef(parent.ref(), field, child, makeEmpty(scope, page, fanOut)));
+                return false;
+            }
+            part = child;
+        }
+        return false;
+    }
+
+    private void checkNotLost(Scope scope, Ref part) {
+        if (heap.mayBeFromBeforeALoss(part)) scope.getRef(part, 0);
+    }
+
+    private boolean isLost(Scope scope, Ref part) {
         try {
-            scope.getRef(part, 0);
+            checkNotLost(scope, part);
             return false;
         } catch (LostException lost) {
             return true;
@@ -202,13 +229,17 @@ final class ListPages implements AutoCloseable {
 
     /** Whoever loses the race takes the winner's, and leaves its own to the collector. */
     private Ref link(Scope scope, Ref parent, int field, int page, int fanOut) {
+        Ref made = makeEmpty(scope, page, fanOut);
+        Ref winner = scope.compareAndExchangeRef(parent, field, null, made);
+        return winner == null ? made : winner;
+    }
+
+    private Ref makeEmpty(Scope scope, int page, int fanOut) {
         Draft empty = fanOut > 0
                 ? Draft.of(Parts.LIST_BRANCH, fanOut, 0, 0)
                 : Draft.of(Parts.LIST_PAGE, fieldsFor(page, initiallyUsed(page)), 0, 0)
                         .longs(initiallyUsed(page));
-        Ref made = scope.allocate(Parts.inTurn(heap, (long) header.ref.hashCode() + page), empty);
-        Ref winner = scope.compareAndExchangeRef(parent, field, null, made);
-        return winner == null ? made : winner;
+        return scope.allocate(Parts.inTurn(heap, (long) header.ref.hashCode() + page), empty);
     }
 
     private @Nullable Part remember(Part parent, int field, @Nullable Ref child, int fanOut) {
@@ -219,20 +250,30 @@ final class ListPages implements AutoCloseable {
 
     /** Learns every link, and returns how many objects the list itself is made of. */
     long findAll() {
-        reach(null, 0, false); // It may have to grow again.
-        return findBelow(header, -1);
+        try {
+            reach(null, 0, false); // It may have to grow again.
+        } catch (LostException leftToItsReaders) {
+            // The other pages are still of use.
+        }
+        return findBelow(header, -1, 0);
     }
 
-    /** @param depth how many branches lie between it and its pages. For the header, that depends on the field */
-    private long findBelow(Part parent, int depth) {
+    /**
+     * @param depth how many branches lie between it and its pages. For the header, that depends on the field
+     * @param first the page that its first field leads to
+     */
+    private long findBelow(Part parent, int depth, int first) {
         long objects = 1;
         try (Scope scope = heap.scope()) {
             View view = scope.read(parent.ref);
             for (int field = 0; field < view.refCount(); field++) {
                 int below = parent == header ? field : depth;
-                Part child = remember(
-                        parent, field, unlessLost(scope, parent, field, view.getRef(field)), below == 0 ? 0 : FAN_OUT);
-                if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1);
+                int page = parent == header ? 0 : first + field * (below == 0 ? 1 : FAN_OUT);
+                Ref link = view.getRef(field);
+                boolean isFullPage = below == 0 && page < fullPages.get();
+                if (link != null && !isFullPage && isLost(scope, link)) continue;
+                Part child = remember(parent, field, link, below == 0 ? 0 : FAN_OUT);
+                if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1, page);
             }
         }
         return objects;
