@@ -293,15 +293,59 @@ class UnseenMessagesTest extends ChannelCase {
         assertEquals(2, numberOf(next));
     }
 
-    @Test
-    void aConsumerThatReceivesOnceAnHourGetsPastIt() {
+    /** Message 2 is still leased at the end, so its shard can give only those behind it. */
+    private void meetItHourlyUntilTheThirdCall() {
         leaveUnread();
         stage.pass(HOUR_MS - 5000);
         assertFalse(rejectIn(scope).mayHaveTakenEffect());
-        stage.pass(2 * HOUR_MS - 1);
+        stage.pass(HOUR_MS);
+        stage.none(MessageType.WRITE);
+    }
+
+    private void assertItComesBackInAnHour() {
+        stage.pass(HOUR_MS - 1);
         stage.none(MessageType.WRITE);
         stage.pass(1);
-        expect("RELEASE 2");
+        stage.reply(expect("RELEASE 2"), ok());
+        var again = receive();
+        stage.reply(expect("LEASE"), leased(2));
+        assertEquals(2, numberOf(again));
+    }
+
+    @Test
+    void aConsumerThatReceivesOnceAnHourGetsPastIt() {
+        meetItHourlyUntilTheThirdCall();
+        var next = receive();
+        stage.reply(expect("LEASE"), leased(3));
+        assertEquals(3, numberOf(next));
+        stage.reply(expect("ACKNOWLEDGE 3"), ok());
+        assertItComesBackInAnHour();
+    }
+
+    @Test
+    void soDoesOneThatLeasesSeveralAtOnce() {
+        meetItHourlyUntilTheThirdCall();
+        var several = scope.async().lease(channel, 2, MINUTE, MINUTE);
+        stage.reply(expect("LEASE"), leased(3, 4));
+        assertEquals(
+                List.of(id(2, 3), id(2, 4)),
+                result(several).stream()
+                        .map(each -> each.message().view().getId(0))
+                        .toList());
+        assertItComesBackInAnHour();
+    }
+
+    @Test
+    void aLeaseOfSeveralHasItInItsPlaceOnceItHasGoneBack() {
+        leaveUnread();
+        var several = scope.async().lease(channel, 2, MINUTE, MINUTE);
+        stage.reply(expect("LEASE"), leased(2, 3));
+        assertEquals(
+                List.of(id(2, 2), id(2, 3)),
+                result(several).stream()
+                        .map(each -> each.message().view().getId(0))
+                        .toList());
+        stage.none(MessageType.WRITE);
     }
 
     @Test
