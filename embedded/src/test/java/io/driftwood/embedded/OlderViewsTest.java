@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Retired;
@@ -208,6 +209,21 @@ class OlderViewsTest extends IndexCase {
     @Immutable
     @HeapName("Load")
     record ThirdLoad(double weight, double limit, boolean open) {}
+
+    @Test
+    void aVersionWhoseSearchesAreRefusedStillOpensTheMapUnlessItsFunctionHasChanged() {
+        Index<SecondLoad, Boolean> room = Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit);
+        open(FirstLoad.class, Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit));
+        open(SecondLoad.class, room);
+        var third = open(ThirdLoad.class, Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit));
+        third.put("k", new ThirdLoad(0.1, 0.1, true));
+        third.put("roomy", new ThirdLoad(0.1, 0.7, true));
+        var second = open(SecondLoad.class, room);
+        assertEquals(new SecondLoad(0.1, 0.1f, true), second.map().get(second.scope(), "k"));
+        assertThrows(WrongTypeException.class, () -> second.find(room, true));
+        Index<SecondLoad, Boolean> changed = Index.of("room", Boolean.class, it -> it.weight > it.limit);
+        assertThrows(DeclarationException.class, () -> open(SecondLoad.class, changed));
+    }
 
     @Test
     void theOldestWriterWarnsAVersionThatHasWidenedSomeOfItsFloats() {

@@ -221,7 +221,7 @@ record IndexCheck(
         // Only an earlier release let a mutable value in, and it may have changed since.
         if (!value.isImmutable()) return null;
         try {
-            return keys.asDeclared(value, inMap);
+            return keys.isExcusedByRounding(value, inMap) ? null : keys.asDeclared(value, inMap);
         } catch (RuntimeException mayBeOfANewerProgram) {
             return null;
         }

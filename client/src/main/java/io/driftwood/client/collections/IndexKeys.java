@@ -282,6 +282,19 @@ final class IndexKeys<V> {
         }
     }
 
+    /** Whether the header is known to stop this program's searches, because of its floats. */
+    boolean isBarred() {
+        return !Collections.disjoint(barringMarks, marked);
+    }
+
+    /** Whether the same function may have given the value's writer other keys, and no search by this program relies on them. */
+    boolean isExcusedByRounding(StoredRecord value, byte[] inMap) {
+        return isBarred()
+                && isReadOtherwise(value, Set.of())
+                && Stream.concat(Stream.of(Set.<String>of()), mixtures(value))
+                        .anyMatch(floats -> hasOtherKeys(value, inMap, floats));
+    }
+
     boolean mayHaveLookalikes() {
         return component == null && lookalikes.arePossible();
     }

@@ -166,8 +166,8 @@ final class Indexes<V> implements AutoCloseable {
             if (progressOf(tree).isDone() || (isReady && !seen.add(index.bit))) continue;
             IndexCheck check = new IndexCheck(records, map, tree, index.bit, index.keys, new Source(scope)::deadline);
             try {
-                check.atOpen(progressOf(tree), isReady);
-                if (isReady) new RoundingMarks(schema.heap(), header, index.field(), index.keys).prepare(scope, check);
+                new RoundingMarks(schema.heap(), header, index.field(), index.keys)
+                        .checkAtOpen(scope, check, progressOf(tree), isReady);
             } catch (FreedException | DamagedException toldToASearch) {
                 // The map must open, if only for the index to be dropped.
             } catch (RefusedException outage) {

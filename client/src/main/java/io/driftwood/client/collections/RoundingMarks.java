@@ -94,8 +94,21 @@ record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
                         IndexDeclaration.in(view, field).withUnrounded(marks).toBytes()));
     }
 
+    /** The check of the entries when the map is opened. Keys that differ only by rounding stop no more than searches. */
+    void checkAtOpen(TypedScope scope, IndexCheck entries, CheckProgress progress, boolean isReady) {
+        try {
+            entries.atOpen(progress, isReady);
+        } catch (DeclarationException mismatch) {
+            // Only now, since the entry and its mark may have come during the check.
+            keys.marked.addAll(marksIn(scope.raw().getBytes(header, field)));
+            if (!keys.isBarred()) throw mismatch;
+            entries.atOpen(progress, isReady);
+        }
+        if (isReady) prepare(scope, entries);
+    }
+
     /** When the map is opened, so that no search has to wait for a check that could have been made then. */
-    void prepare(TypedScope scope, IndexCheck entries) {
+    private void prepare(TypedScope scope, IndexCheck entries) {
         try {
             if (!keys.ownMixture.isEmpty()) check(scope, entries);
         } catch (WrongTypeException | OutcomeUnknownException leftToASearch) {
