@@ -262,7 +262,7 @@ final class IndexKeys<V> {
     private boolean isReadOtherwise(StoredRecord value, Set<String> floats) {
         try {
             return value.roundedOtherwise(type, floats) != null;
-        } catch (RuntimeException isRefusedOnceRounded) {
+        } catch (RuntimeException | AssertionError isRefusedOnceRounded) {
             return true;
         }
     }
@@ -277,7 +277,7 @@ final class IndexKeys<V> {
             V other = readOtherwise.get();
             return other != null
                     && !asDeclared(value, inMap).equals(requireNonNull(function).treeKeys(other, inMap));
-        } catch (RuntimeException hasNoKeysThere) {
+        } catch (RuntimeException | AssertionError hasNoKeysThere) {
             return true;
         }
     }

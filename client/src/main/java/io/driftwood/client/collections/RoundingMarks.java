@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Deferred;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.ReadPath;
@@ -18,7 +19,10 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Utf8;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,16 @@ import org.jspecify.annotations.Nullable;
 record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
     private static final String IN_USE = "=";
     private static final String AND = "&";
+
+    private record Line(long header, int field) {}
+
+    /** The marks that an attempt has written. A read of the header shows only those from before it began. */
+    private record Written(Map<Line, Set<String>> marks) implements Deferred {
+        @Override
+        public CompletableFuture<?> flush() {
+            return Pace.DONE;
+        }
+    }
 
     /** For a build that meets such a value. */
     void markNow(Schema schema, Set<String> marks) {
@@ -87,11 +101,18 @@ record RoundingMarks(Driftwood heap, Ref header, int field, IndexKeys<?> keys) {
     }
 
     private CompletableFuture<Void> write(Transaction tx, Set<String> marks) {
-        return tx.readAsync(tx.keep(header), ReadPath.NONE)
-                .thenAccept(view -> tx.setBytes(
+        return tx.readAsync(tx.keep(header), ReadPath.NONE).thenAccept(view -> {
+            synchronized (tx.monitor()) {
+                Written written = tx.deferred(null, Written.class, () -> new Written(new HashMap<>()));
+                Set<String> all =
+                        written.marks.computeIfAbsent(new Line(view.ref().id(), field), line -> new HashSet<>());
+                all.addAll(marks);
+                tx.setBytes(
                         view.ref(),
                         field,
-                        IndexDeclaration.in(view, field).withUnrounded(marks).toBytes()));
+                        IndexDeclaration.in(view, field).withUnrounded(all).toBytes());
+            }
+        });
     }
 
     /** The check of the entries when the map is opened. Keys that differ only by rounding stop no more than searches. */
