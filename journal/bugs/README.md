@@ -353,6 +353,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
 | [backup-beside-cut-link](backup-beside-cut-link.md) | no backup could be made while a follower was cut off from its leader | fixed |
 | [backup-fails-half-full](backup-fails-half-full.md) | no backup could be made of a cluster that was half full | fixed |
+| [backup-floods-its-link](backup-floods-its-link.md) | no backup could be made of many shards over a modest link | fixed |
 | [behind-splits-mixed-members](behind-splits-mixed-members.md) | members of two releases applied a request differently | fixed |
 | [blocked-callbacks-hold-up-channel-calls](blocked-callbacks-hold-up-channel-calls.md) | blocked callbacks held up blocking calls on channels | fixed |
 | [blocked-log-stops-node](blocked-log-stops-node.md) | a log that was not read stopped each node in turn | fixed |
@@ -451,9 +452,10 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
-| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | fixed |
+| [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
 | [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
+| [lookalikes-skip-checks](lookalikes-skip-checks.md) | an index's checks passed over values with lookalikes, so searches missed them | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [lost-page-stops-list](lost-page-stops-list.md) | after a salvage had lost a list's last page, nothing could be added to it | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
@@ -472,6 +474,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
 | [older-float-declares-second](older-float-declares-second.md) | an older program with a float can't start where a double was declared first | **open** |
 | [older-release-declares-second](older-release-declares-second.md) | an older program could not start on a heap where a newer one had declared first | fixed |
+| [older-update-hides-entry](older-update-hides-entry.md) | the oldest program's write hid an entry from a version in between | fixed |
 | [one-put-async-fills-heap](one-put-async-fills-heap.md) | one putAsync moved every held record into a large table | fixed |
 | [only-consumer-out-of-order](only-consumer-out-of-order.md) | after a cancelled receive or lease, messages came out of order | fixed |
 | [open-backup-changes](open-backup-changes.md) | an open backup's count of messages changed as it was read | fixed |
@@ -506,6 +509,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restart-ages-outage-garbage](restart-ages-outage-garbage.md) | a new coordinator keeps all that was allocated earlier in an outage | fixed |
 | [restart-as-a-move-ends](restart-as-a-move-ends.md) | a graceful restart in a move's last step leaves its shard waiting for a dead zone | fixed |
 | [restart-beside-cut-link](restart-beside-cut-link.md) | a restart beside a cut link leaves every group without a leader | fixed |
+| [restart-clears-expiry-alarm](restart-clears-expiry-alarm.md) | a restart made `status --check` pass on a certificate that was about to expire | fixed |
 | [restart-in-a-move-beside-zone](restart-in-a-move-beside-zone.md) | a new voter's restart leaves its shard waiting for a dead zone | **open** |
 | [restore-on-mixed-sizes](restore-on-mixed-sizes.md) | a cluster restored on to nodes of different sizes never lets a program in | **open** |
 | [restore-repeats-busy-ids](restore-repeats-busy-ids.md) | a restored cluster can still repeat an id that was given out after its backup | **open** |
@@ -593,5 +597,6 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [without-trusts-a-copy](without-trusts-a-copy.md) | convert counted an old copy as a whole voter | fixed |
 | [write-held-after-clear](write-held-after-clear.md) | the collector holds up a write of one long after a burst of removed references | fixed |
 | [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
+| [written-float-gets-others-digits](written-float-gets-others-digits.md) | a number that an older program wrote was given another key's digits | fixed |
 | [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
 | [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |

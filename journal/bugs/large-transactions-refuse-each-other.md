@@ -1,6 +1,6 @@
 # large-transactions-refuse-each-other: large transactions that share no object are refused on crowded nodes
 
-**Status.** Open. The case that was found is fixed.
+**Status.** Open.
 
 **Found by** an independent check.
 
@@ -8,11 +8,11 @@
 
 **Cause.** From protocol 10 a shard's locks must fit its share of its nodes' memory. `LockTable.checkShareFor` lets one large transaction at a time stand outside that share. As the code reads, each transaction wins that place on some shards, is told `BUSY` on others, and starts again. Claims put only the users of one object in order, so nothing picks a winner.
 
-**Fix.** A large transaction, of over a sixteenth of the share, that finds no room claims the room itself at each participant, as if it were an object (`LockRoom`). So the shards agree on an order (X9). While anyone is in that queue, a large one that has no turn can't take the place outside the share. A large claim that does not fit is cut down to the room alone, where it was refused with "no room for more claims". The bound on locks is as it was.
+**An attempt that was undone** (`1a47e077`). A large transaction, of over a sixteenth of the share, that finds no room claims the room itself at each participant, as if it were an object (`LockRoom`). So the shards agree on an order (X9). While anyone is in that queue, a large one that has no turn can't take the place outside the share. A large claim that does not fit is cut down to the room alone, where it was refused with "no room for more claims". The bound on locks is as it was.
 
 The table has commits and failures in 10 s, on three real nodes with 64 shards that shared four cores. Each figure is from one run.
 
-| threads, and objects on each of eight shards | before | turns over a quarter of the share | over a sixteenth, as kept |
+| threads, and objects on each of eight shards | before | turns over a quarter of the share | over a sixteenth |
 |---|---|---|---|
 | 8, 2,600 | 10 and 15; 15 and 12 | 87 and 0; 118 and 0 | 76 and 0 |
 | 16, 500 | 245 and 2 | 203 and 0 | 497 and 0 |
@@ -21,8 +21,13 @@ The table has commits and failures in 10 s, on three real nodes with 64 shards t
 
 Two other ways were weighed, and not built. To prepare at one shard after another would hold the first one's locks for as many rounds as there are shards. Wait-die picks a winner, but a new rank for each attempt can starve a caller.
 
-What is still open is the last row: smaller transactions, so many at once that they fill the share. Turns for them, one at a time, would waste most of the room on a slow network. What is left to try is a turn that as many share as fit.
+It left the last row, and an independent check found two new bugs in it:
 
-**Tests.** `LargeTransactionsTest.soDoThoseOfEight` scales the share and the transactions down, and slows the network in their stead. `TableSpaceTest` has `aClaimOnTheRoomForLocksKeepsOutOnlyLargeTransactions` and `aFullShareTakesABoundedNumberOfThoseClaims`. `MiddlingTransactionsTest.soDoThoseOfAHundred` is expected to fail.
+- **It spread an outage,** against guarantee 6. A transaction that was stuck at one shard kept its turn at the others. A caller that used only healthy shards committed 3 or 4 times in 9 s, against 113 before.
+- **Slow bodies queued for the room,** since a turn covered the body's rerun. With 32 threads and bodies of 400 ms, 59 of 304 and 69 of 295 calls were refused, against 20 of 236 before, in one run.
 
-**Cost.** Under protocol 10, a prepare and a claim do something else. Up to 128 claims, or 144 KiB, are outside each replica's share. Once large transactions queue, they go one at a time, even where several would fit. One that is held up at one shard keeps its turn at the others, until its deadline. A large `transactOnce` that meets the queue has a conflict.
+That check also saw most large `transactOnce` calls of four threads have a conflict, with or without the attempt. It is this bug, with no retry to hide it.
+
+What is left to try is a turn that as many share as fit, that begins after the body, and that is given up when another shard holds it up.
+
+**Tests.** `LargeTransactionsTest.soDoThoseOfEight` is expected to fail. It scales the share and the transactions down, and slows the network in their stead. Some of its calls are refused with "no room for more claims", which a fix must deal with too.

@@ -1,6 +1,6 @@
 # long-deadline-prolongs-overload: with a long deadline, an overload outlasts its cause
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by** an independent check.
 
@@ -8,10 +8,11 @@
 
 **Cause.** The thresholds in `LoadShedder` are shares of the deadline, with no cap.
 
-**Fix.** One more rule has no deadline in it. A queue that has been growing for a second, and would take 4 s to empty, is an overload. It can act sooner than the others only if the deadline is over 9 s.
+**An attempt that was undone** (`f78a40e9`). It added a rule with no deadline in it. A queue that has been growing for a second, and would take 4 s to empty, is an overload. It can act sooner than the others only if the deadline is over 9 s.
 
 To cap every threshold at the default deadline's was weighed, and not built. A program asks for a long deadline to ride out an outage, and its calls would have been refused after two seconds of one. So the rule applies only if the queue has never stalled, and as much gets done as before it began. An overload that begins with a stall is judged by the deadline, as before.
 
-**Test.** `LongDeadlineTest.callsAreQuickAgainFiveSecondsLater`. `callsThatGatherWhileEveryNodeIsPausedJustWait` and `aLoaderMayStillQueueTenSecondsOfWorkAtOnce` pass before and after.
+An independent check then ran a loader with a deadline of ten minutes on a healthy cluster. Of 60,000 puts in 3 s, 26,600 were refused, where the last release's client did them all in 8 s. So were 5,440 of 20,000 that were queued in 812 ms.
+That is worse than this bug. The client can't tell such a loader from an overload, since both queue seconds of work that their deadline allows.
 
-**Cost.** A loader with a long deadline and no limit on its calls in flight is refused if it goes on outrunning the cluster for over a second, as the manual has always said. What it queues at once still waits.
+**Test.** `LongDeadlineTest.callsAreQuickAgainFiveSecondsLater` is expected to fail. `callsThatGatherWhileEveryNodeIsPausedJustWait` and `aLoaderMayStillQueueTenSecondsOfWorkAtOnce` guard against a fix that goes too far, but did not catch this one.

@@ -531,7 +531,7 @@ final class Interpreter {
         var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
         long proposed = claim.timestamp();
         if (isFirm) claim = claim.firm();
-        claim = claims.fit(claim, state.space);
+        claims.checkRoomFor(claim, state.space);
         claims.add(claim);
         mutator.charge(WORK_BYTES_PER_CLAIM * claims.rivals(claim));
         results.plain().i64(proposed).i32(claims.turnsBefore(claim));

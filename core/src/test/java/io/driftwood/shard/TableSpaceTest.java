@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockRoom;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -170,31 +169,6 @@ class TableSpaceTest {
         assertTrue(fill(() -> prepare(LIVE_HOME, 1)) > 300);
         IntStream.range(LIVE_HOME, SHARDS).forEach(home -> fill(() -> prepare(home, 1)));
         assertTrue(rig.follower.tableBytes() <= withLargeBytes + shareBytes);
-    }
-
-    private Writer claimOfLockRoom(int objects) {
-        Writer out = new Writer().code(Op.CLAIM).i64(++numbers).i64(0).u16(500).i32(1 + objects);
-        ClaimedUse.WRITE.encode(out.i64(LockRoom.CLAIMED));
-        for (int i = 0; i < objects; i++) ClaimedUse.WRITE.encode(out.i64(object + i));
-        return out;
-    }
-
-    @Test
-    void aClaimOnTheRoomForLocksKeepsOutOnlyLargeTransactions() {
-        crowd(SHARE_BYTES);
-        Writer large = prepare(Rig.OTHER_SHARD, 100);
-        Writer small = prepare(Rig.OTHER_SHARD, 1);
-        assertEquals(Outcome.OK, run(claimOfLockRoom(0)));
-        assertEquals(Outcome.BUSY, run(large));
-        assertEquals(Outcome.OK, run(small));
-    }
-
-    @Test
-    void aFullShareTakesABoundedNumberOfThoseClaims() {
-        crowd(SHARE_BYTES);
-        fill(() -> request(Work.CLAIM));
-        assertEquals(128, fill(() -> claimOfLockRoom(100)));
-        assertTrue(rig.follower.tableBytes() <= SHARE_BYTES);
     }
 
     @Test

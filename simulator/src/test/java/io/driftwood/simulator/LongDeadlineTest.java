@@ -11,6 +11,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.OverloadedException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.testing.Slow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ class LongDeadlineTest {
     }
 
     @Test
+    @KnownBug("long-deadline-prolongs-overload")
     void callsAreQuickAgainFiveSecondsLater() {
         flood(4);
         scene.world.runFor(5 * SECOND);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockRoom;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.TableLayout;
@@ -36,9 +35,6 @@ public final class ClaimTable {
 
     /** M2: what a claim takes of the Java heap for each of its objects, if it has only one, and is alone in that queue. */
     private static final int ROW_BYTES = 1152;
-
-    /** M2: so many claims on the {@link LockRoom} are outside the share. */
-    private static final int MAX_UNCOUNTED = 128;
 
     private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
@@ -174,29 +170,15 @@ public final class ClaimTable {
         return rivals;
     }
 
-    /** How many wait for the {@link LockRoom}, or have their turn at it. */
-    public int onLockRoom() {
-        Queue queue = count == 0 ? null : queues.get(LockRoom.CLAIMED);
-        return queue == null ? 0 : queue.claims.size();
-    }
-
-    /** Returns what is to be added. A large transaction's claim that does not fit keeps its place by the {@link LockRoom} alone. */
-    public Claim fit(Claim claim, TableSpace space) {
+    public void checkRoomFor(Claim claim, TableSpace space) {
         if (count + claim.objects().size() > Limit.CLAIMS.max()) throw RequestFailure.busy(Limit.CLAIMS);
-        long bytes = (long) ROW_BYTES * claim.objects().size();
-        if (space.hasRoom(TableSpace.Table.CLAIMS, bytes)) return claim;
-        boolean isLarge = claim.objects().containsKey(LockRoom.CLAIMED) || space.isLarge(bytes);
-        if (!isLarge || onLockRoom() >= MAX_UNCOUNTED) throw TableSpace.Table.CLAIMS.full();
-        return new Claim(
-                claim.id(),
-                claim.timestamp(),
-                claim.endMs(),
-                new TreeMap<>(Map.of(LockRoom.CLAIMED, ClaimedUse.WRITE)));
+        space.checkRoom(
+                TableSpace.Table.CLAIMS, (long) ROW_BYTES * claim.objects().size());
     }
 
     /** What it counts for in the {@link TableSpace}. */
     public long tableBytes() {
-        return (long) ROW_BYTES * (count - Math.min(onLockRoom(), MAX_UNCOUNTED));
+        return (long) ROW_BYTES * count;
     }
 
     public void add(Claim claim) {

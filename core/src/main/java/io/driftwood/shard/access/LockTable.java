@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.driftwood.shard.access.TableSpace.Table;
 import io.driftwood.wire.BoundedAdd;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockRoom;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -250,37 +249,28 @@ public final class LockTable {
     /**
      * M2, X5. The transactions of a home that is down stay until it is back. So a home gets more of anything only while it would leave as
      * much as it has, and the outage does not spread to the transactions of other homes.
-     *
-     * @param isOutOfTurn whether others have claimed the {@link LockRoom}. The place outside the share is then theirs
      */
-    public void checkShareFor(Prepared owner, TableSpace space, boolean isOutOfTurn) {
+    public void checkShareFor(Prepared owner, TableSpace space) {
         long largestBytes = sizes.isEmpty() ? 0 : sizes.last();
         long beforeBytes = chargedBytes(tableBytes(), largestBytes, space);
         long afterBytes =
                 chargedBytes(tableBytes() + owner.tableBytes(), Math.max(largestBytes, owner.tableBytes()), space);
         long mostBytes = space.mostBytes(Table.PREPARED);
-        boolean takesTurns = space.isLarge(owner.tableBytes());
-        if (takesTurns && isOutOfTurn && beforeBytes + owner.tableBytes() > mostBytes)
-            throw new RequestFailure(Outcome.BUSY, LockRoom.QUEUED_FOR);
-        if (afterBytes > Math.max(beforeBytes, mostBytes)) throw noRoom(takesTurns, Table.PREPARED.whyFull());
+        if (afterBytes > Math.max(beforeBytes, mostBytes)) throw Table.PREPARED.full();
         Load held = byHome.get(owner.home);
         if (held == null) return;
         if (isOverShare(held.transactions, 1, Limit.PREPARED_TRANSACTIONS.max() - prepared.size())
                 || isOverShare(held.locks, owner.locks.size(), Limit.LOCKS.max() - count)
                 || isOverShare(held.largeBytes, owner.largeBytes(), Limit.LOCKED_BYTES.max() - largeBytes)
                 || isOverShare(held.tableBytes, afterBytes - beforeBytes, mostBytes - beforeBytes))
-            throw noRoom(
-                    takesTurns,
+            throw new RequestFailure(
+                    Outcome.BUSY,
                     "transactions that await the decision of shard " + owner.home + " have their share of its locks");
-    }
-
-    private static RequestFailure noRoom(boolean takesTurns, String why) {
-        return new RequestFailure(Outcome.BUSY, takesTurns ? LockRoom.TAKEN + why : why);
     }
 
     /** M2: a transaction within the limits may be larger than a crowded shard's whole share. So one large one at a time is outside it. */
     private static long chargedBytes(long allBytes, long largestBytes, TableSpace space) {
-        return space.isLarge(largestBytes) ? allBytes - largestBytes : allBytes;
+        return largestBytes > space.ownBytes() ? allBytes - largestBytes : allBytes;
     }
 
     private static boolean isOverShare(long held, long more, long free) {

@@ -37,11 +37,7 @@ public final class TableSpace {
         }
 
         public RequestFailure full() {
-            return new RequestFailure(Outcome.BUSY, whyFull());
-        }
-
-        String whyFull() {
-            return "its share of its nodes' memory has no room for more " + rows;
+            return new RequestFailure(Outcome.BUSY, "its share of its nodes' memory has no room for more " + rows);
         }
     }
 
@@ -69,13 +65,8 @@ public final class TableSpace {
     }
 
     /** What each table can count on. */
-    private long ownBytes() {
+    long ownBytes() {
         return limitBytes / OWN_PART;
-    }
-
-    /** Whether a transaction with so many locks, or such a claim, may stand outside the share, and takes turns to do so (X9). */
-    boolean isLarge(long bytes) {
-        return bytes > ownBytes();
     }
 
     /** An empty table takes any one row, since no wait would make more room for it. */

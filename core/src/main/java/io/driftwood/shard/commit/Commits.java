@@ -203,7 +203,7 @@ public final class Commits {
                 new LockTable.Prepared(id, homeShard, patienceMs, wanted, edits.effects.copy(), edits.growthBytes());
         mutator.countChangedRows(prepared.lockCount());
         locks.checkRoomFor(prepared);
-        if (hasSettings.getAsBoolean()) locks.checkShareFor(prepared, space, !ignoresClaims && claims.onLockRoom() > 0);
+        if (hasSettings.getAsBoolean()) locks.checkShareFor(prepared, space);
 
         puts.apply(in.array());
         writer.makeCells(prepared.effects);

@@ -5,9 +5,6 @@ public sealed interface Obstacle {
     /** A guard, a lock or a claim at this shard. It does not say which. */
     record AtShard(int shard) implements Obstacle {}
 
-    /** X9: one of these participants had no room for so many locks. */
-    record NoLockRoom(int[] shards) implements Obstacle {}
-
     /** X9: others of this program's transactions are queueing for the object. */
     record OwnQueue(long object) implements Obstacle {}
 

@@ -406,10 +406,9 @@ public final class Dispatcher implements OutcomeHandler {
             case OUTBOX_FULL, ABORTED -> decline(request, outcome);
             case OUT_OF_BOUNDS -> fail(request, outOfBounds(request, in));
             case BUSY -> {
-                String why = in.hasMore() ? in.string() : "";
-                String busy = "shard " + shard + " is busy" + (why.isEmpty() ? "" : ": " + why);
-                if (!why.isEmpty() && !request.mayWaitAtLimit(why)) decline(request, outcome);
-                else retry(request, shard, CallFailure.refused(busy));
+                String why = in.hasMore() ? ": " + in.string() : "";
+                if (!why.isEmpty() && !request.mayWaitAtLimit()) decline(request, outcome);
+                else retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
             }
             case CHANNEL_FULL -> {
                 String why = "the channel is full" + (in.hasMore() ? ", at its capacity of " + in.i64() : "");

@@ -37,9 +37,6 @@ final class LoadShedder {
     /** A shorter wait is no proof of an overload by itself, however short a call's deadline is. */
     private static final long MIN_HOPELESS_NS = 1000 * MS;
 
-    /** However long deadlines are, an overload must leave no more work than this behind. */
-    private static final long MAX_BACKLOG_NS = 4000 * MS;
-
     private enum State {
         FLOWING,
         QUEUEING,
@@ -137,11 +134,9 @@ final class LoadShedder {
         // Behind the oldest there may be several times as much as has gone meanwhile.
         long expectedNs = Math.max(waitedNs, lane.drainNs());
         // Credit comes with replies, so on a slow way even a short queue waits for a good part of a round trip.
-        if (isShedding(nowNs))
-            return expectedNs > Math.max(lane.roundTripNs() / 2, Math.min(timeLeftNs / SHEDDING_PARTS, MAX_BACKLOG_NS));
+        if (isShedding(nowNs)) return expectedNs > Math.max(lane.roundTripNs() / 2, timeLeftNs / SHEDDING_PARTS);
         // Deadlines cap a backlog, so one that began long could never double.
         if (waitedNs > Math.max(MIN_HOPELESS_NS, timeLeftNs / 4 * 3)) return true;
-        if (wouldOutlastItsCause(waitedNs, nowNs)) return true;
         // Callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it.
         if (state != State.QUEUEING || nowNs - sinceNs < Math.max(PATIENCE_NS, timeLeftNs / PATIENCE_PARTS))
             return false;
@@ -153,15 +148,6 @@ final class LoadShedder {
         // A steep overload can't be given so long, or what it let in meanwhile would reach its deadline.
         return 2 * requests > 3 * firstRequests
                 && (3.0 * requests > bestRate(nowNs) * timeLeftNs || 2 * expectedNs > timeLeftNs);
-    }
-
-    /** As much gets done as before the queue, so this is no outage or slow spell for a long deadline to ride out. Yet it grows. */
-    private boolean wouldOutlastItsCause(long waitedNs, long nowNs) {
-        if (state != State.QUEUEING || nowNs - sinceNs < MIN_HOPELESS_NS) return false;
-        if (hasStalled || waitedNs >= nowNs - sinceNs) return false;
-        double rate = (double) resolved / (nowNs - sinceNs);
-        boolean isGrowing = nowNs - grewNs <= PATIENCE_NS && 2 * requests > 3 * burstRequests;
-        return isGrowing && rate > 0.8 * flowingRate && requests > rate * MAX_BACKLOG_NS;
     }
 
     /** Requests in a nanosecond, since the queue began or before. A way that has just become slow does less for a moment. */

@@ -198,7 +198,7 @@ public abstract class Request {
     }
 
     /** X5: whether it is to be tried again when the shard has reached one of its limits, such as that on prepared transactions. */
-    protected boolean mayWaitAtLimit(String why) {
+    protected boolean mayWaitAtLimit() {
         return true;
     }
 

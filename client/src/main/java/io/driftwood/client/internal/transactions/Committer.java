@@ -20,7 +20,6 @@ import io.driftwood.client.internal.transactions.Contention.Contender;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.CommitWriter;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockRoom;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.TransactionId;
@@ -154,10 +153,6 @@ public final class Committer {
         return (int) Math.max(patienceMs, Math.min(MAX_UNPROVEN_PATIENCE_MS, byRoundsMs));
     }
 
-    private static CallFailure noRoomAt(int shard) {
-        return new CallFailure(Kind.CONFLICT, "shard " + shard + " had no room for more locks");
-    }
-
     private void noteRound(long tookNs) {
         roundNs[0] = roundNs[1];
         roundNs[1] = tookNs;
@@ -280,11 +275,6 @@ public final class Committer {
             return contender != null && contender.hasTurn();
         }
 
-        /** X7: any later, its locks would be taken from it before it could commit. */
-        private boolean mayWaitWithLocks() {
-            return !abandoned && 4 * (loop.now() - startNs) < 3L * patienceGivenMs * MS;
-        }
-
         /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
         @Override
         void submit(Request request) {
@@ -340,7 +330,7 @@ public final class Committer {
                     patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
                     failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
                 }
-                case BUSY -> failed(noRoomAt(shard));
+                case BUSY -> failed(new CallFailure(Kind.CONFLICT, "shard " + shard + " had no room for more locks"));
                 case CLAIMED -> failedAt(shard, Contention.QUEUEING);
                 default ->
                     failedAt(
@@ -442,7 +432,9 @@ public final class Committer {
             @Override
             protected boolean mayWaitForLocks(long rank) {
                 if (mayWait()) return true;
-                return mayWaitWithLocks() && new TransactionId(program.getAsInt(), number).rank() > rank;
+                // Later than this, its own locks would be taken from it before it could commit (X7).
+                boolean hasTime = 4 * (loop.now() - startNs) < 3L * patienceGivenMs * MS;
+                return !abandoned && hasTime && new TransactionId(program.getAsInt(), number).rank() > rank;
             }
 
             @Override
@@ -469,7 +461,6 @@ public final class Committer {
         private final class FirstRound extends Part {
             private final long sentNs = loop.now();
             private boolean hasMetLocks;
-            private boolean lacksLockRoom;
 
             /** X5. Nobody can reach the new objects before the commit, so they need no locks. */
             FirstRound(int shard, CommitEncoder encoder) {
@@ -482,20 +473,11 @@ public final class Committer {
 
             /**
              * X5. A shard has room for only so many prepares. If commits waited for that while they held it elsewhere, every shard's would fill
-             * with commits that are half prepared, and none could end. One whose turn it is (X9) waits only for the last one's locks to go.
+             * with commits that are half prepared, and none could end.
              */
             @Override
-            protected boolean mayWaitAtLimit(String why) {
-                lacksLockRoom = why.startsWith(LockRoom.TAKEN);
-                if (why.equals(LockRoom.QUEUED_FOR)) return false;
-                return prepared.isEmpty() || (lacksLockRoom && hasTurn() && mayWaitWithLocks());
-            }
-
-            @Override
-            protected void onDeclined(Outcome outcome) {
-                if (outcome == Outcome.BUSY && lacksLockRoom)
-                    failed(noRoomAt(shard).at(new Obstacle.NoLockRoom(plan.participants())));
-                else super.onDeclined(outcome);
+            protected boolean mayWaitAtLimit() {
+                return prepared.isEmpty();
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */

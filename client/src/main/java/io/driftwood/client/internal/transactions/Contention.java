@@ -13,7 +13,6 @@ import io.driftwood.client.internal.rpc.ClaimRequest;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.wire.ClaimedUse;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.LockRoom;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.WakeMessage;
@@ -42,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  *       By step 1, each loop has only one claimant for a field.
  *   <li>A shard wakes it as the one before it leaves. If that is lost, it learns of its turn when it renews its claim.
  *   <li>Plain writes that have given way for a while go ahead even so. One that loses in its turn claims firmly, and they wait for that turn too.
- *   <li>A large one that finds no room for its locks claims the {@link LockRoom} of each participant at once.
  * </ol>
  *
  * A turn lapses, here as at a shard, so a body that blocks holds nobody up for long.
@@ -148,12 +146,6 @@ public final class Contention {
         return Refs.isName(claimed) ? selector.choose(Where.ROOTS) : Refs.shard(forwarding.locationOf(claimed));
     }
 
-    private static void addLockRoom(Map<Long, ClaimedUse> claim) {
-        if (claim.size() == Limit.CLAIMED_OBJECTS.max())
-            claim.remove(claim.keySet().iterator().next());
-        claim.put(LockRoom.CLAIMED, ClaimedUse.WRITE);
-    }
-
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
     public final class Contender {
         /** It moves later while the transaction waits for a message. */
@@ -161,8 +153,6 @@ public final class Contention {
 
         /** The objects and named roots that its attempts have used, and whether any wrote it. A body may go another way each time. */
         private final Map<Long, ClaimedUse> objects = new LinkedHashMap<>();
-        /** The shards whose {@link LockRoom} it claims. */
-        private int[] lockRooms = {};
         /** The shards that may hold its claim. */
         private Set<Integer> claimedAt = Set.of();
 
@@ -227,10 +217,7 @@ public final class Contention {
             isFirm = ranInTurn && !isFirm;
             waiting.add(this);
             if (!(obstacle instanceof Obstacle.OwnQueue)) losses++;
-            if (obstacle instanceof Obstacle.NoLockRoom full) {
-                lockRooms = full.shards();
-                expectsQueue = true;
-            } else if (lost != null) {
+            if (lost != null) {
                 Set<Long> passedOver = mustQueueToInsert(obstacle) ? Set.of() : lost.tablesOfNewKeys();
                 for (Access write : lost.writes()) if (!passedOver.contains(write.object())) note(write, obstacle);
                 for (Access read : lost.reads()) if (!passedOver.contains(read.object())) note(read, obstacle);
@@ -274,7 +261,7 @@ public final class Contention {
             boolean isPressed = losses > 0 && deadlineNs.getAsLong() - loop.now() < ATTEMPTS_TO_SPARE * attemptNs;
             boolean hasWaited = losses > 0 && spentNs > ATTEMPTS_OF_PATIENCE * attemptNs;
             boolean mustQueue = losses >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasWaited || expectsQueue;
-            boolean claims = (mustQueue || hasTurn()) && (!objects.isEmpty() || lockRooms.length > 0);
+            boolean claims = (mustQueue || hasTurn()) && !objects.isEmpty();
             phase++;
             if (!hasTimeAfter(claims ? 0 : backOffNs)) {
                 stopWaiting(outOfTime());
@@ -425,7 +412,6 @@ public final class Contention {
                     byShard.computeIfAbsent(shardOf(object), shard -> new LinkedHashMap<>())
                             .put(location, use);
                 });
-                for (int shard : lockRooms) addLockRoom(byShard.computeIfAbsent(shard, none -> new LinkedHashMap<>()));
                 for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
                 claimedAt = byShard.keySet();
                 unanswered = byShard.size();
@@ -500,9 +486,7 @@ public final class Contention {
             protected void onReply(Reader in) {
                 long proposed = in.i64();
                 int turns = in.i32();
-                if (turns >= LONG_QUEUE_TURNS)
-                    for (long object : there.keySet())
-                        if (object != LockRoom.CLAIMED) queuedFor.lostAt(object, loop.now());
+                if (turns >= LONG_QUEUE_TURNS) for (long object : there.keySet()) queuedFor.lostAt(object, loop.now());
                 of.answered(shard, proposed, turns);
             }
 
