@@ -124,22 +124,24 @@ class FarewellTest {
 
     @Test
     void orOnceItHasAcknowledgedTheOldVotersRemoval() {
-        assertGoesOnAfterARestartAsAMoveEnds(100);
+        assertGoesOnAfterARestartAsAMoveEnds(100, true);
+        assertGoesOnAfterARestartAsAMoveEnds(100, false);
     }
 
     @Test
     void orWhileItSyncsTheOldVotersRemoval() {
-        assertGoesOnAfterARestartAsAMoveEnds(1);
+        assertGoesOnAfterARestartAsAMoveEnds(1, false);
     }
 
-    /** Node 4 takes node 2's place, and stops so long after it has appended node 2's removal. */
-    private static void assertGoesOnAfterARestartAsAMoveEnds(long afterMs) {
+    /** Node 4 takes node 2's place, and stops so long after it has appended node 2's removal. If node 2 is stopping, that comes while the dead node still votes. */
+    private static void assertGoesOnAfterARestartAsAMoveEnds(long afterMs, boolean isLeaverStopping) {
         Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
         cluster.run(300);
         cluster.node(3).crash();
         cluster.writing = false;
         cluster.run(1000);
         cluster.node(4).diskDelayNs = 5_000_000;
+        if (isLeaverStopping) cluster.node(2).deliver(Replication::transferLeaderships);
         cluster.place(0, 1, 4, 3);
         // R9. The directory does this when the grace period is over.
         var suspending = new GroupPlacement(List.of(1, 4, 3), 0, 0, List.of(), List.of(3), List.of());
@@ -148,6 +150,9 @@ class FarewellTest {
             var voters = requireNonNull(cluster.node(4).status()).voters();
             return voters.contains(4) && !voters.contains(2);
         });
+        assertEquals(
+                isLeaverStopping,
+                requireNonNull(cluster.node(4).status()).voters().contains(3));
         cluster.run(afterMs);
         stop(cluster, 4);
         cluster.node(4).start();
