@@ -61,6 +61,24 @@ class HeaderMarksTest extends IndexCase {
         assertEquals(List.of("k"), writer.find(index, 3));
     }
 
+    record Slot(int year, int month, int day, int hour, int minute, int second) {}
+
+    @Immutable
+    record Timetable(String ship, Set<Slot> slots) {}
+
+    @Test
+    @KnownBug("lookalike-trials-outlast-deadline")
+    void aWriteTriesNoVersionsThatNeverExisted() {
+        AtomicInteger madeUp = new AtomicInteger();
+        Index<Timetable, Integer> index = Index.of("letters", Integer.class, it -> {
+            if (it.slots.size() < 2) madeUp.incrementAndGet();
+            return it.ship.length();
+        });
+        open(Timetable.class, index)
+                .put("k", new Timetable("Ada", Set.of(new Slot(1, 1, 1, 1, 1, 1), new Slot(1, 1, 1, 1, 1, 2))));
+        assertEquals(0, madeUp.get());
+    }
+
     private int attemptsBesideAnotherPut(Set<Mooring> moorings) {
         Program<Passage> writer = open(Passage.class, ITEMS);
         Passage value = new Passage(moorings, Set.of());

@@ -1,0 +1,13 @@
+# lookalike-trials-outlast-deadline: writes of large sets run out of time in a map with a lambda's index
+
+**Status.** Open.
+
+**Found by** an independent check.
+
+**How it showed.** One version of a program called `putAsync` for 100 values, each with a set of 2,000 nested records, and the calls ran out of time. The lambda never looked at the set. An index on an accessor does not have this cost.
+
+**Cause.** Since [lookalikes-hide-entry](lookalikes-hide-entry.md), a write goes through the set for each of up to 256 older versions, which need never have existed.
+
+**What is left to try.** Have each searching program announce its records' sizes in the header, and try only those. To drop the trials would bring back wrong answers.
+
+**Tests.** `HeaderMarksTest.aWriteTriesNoVersionsThatNeverExisted` counts the trials, and is expected to fail.
