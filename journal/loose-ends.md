@@ -1,86 +1,131 @@
 # Loose ends
 
-**Decision.** These failures were seen after leases, salvage, founding, conversion and the new data path came in, and most are not mended. None has a test that is expected to fail, since a seed
-gives another run once any schedule changes. Replay them at the commit that is named. Each needs to be traced, and then a fix, or a file in [bugs/](bugs/README.md).
+**Decision.** Keep each failure or lead that had no bug's file, as it was written, with what became of it: **fixed**, **no bug**, **open** with a file in [bugs/](bugs/README.md), or **not traced**.
+A seed gives another run once any schedule changes, so replay it at the commit that is named.
 
 ## Two seeds of 4,000, at `42db0915`
 
 | seed | it says | what is known |
 |---|---|---|
-| 5100985, 5100300 | a committed entry was lost; `NoSuchElementException` | **Mended, in the simulator.** Its operator ordered the emptied seeds to found a cluster while another was being founded on restored disks. The nodes' maps showed two clusters, and the checks took one for the other. Both seeds pass with that order left out |
+| 5100985, 5100300 | a committed entry was lost; `NoSuchElementException` | **No bug.** The simulator is mended. Its operator ordered the emptied seeds to found a cluster while another was being founded on restored disks. The nodes' maps showed two clusters, and the checks took one for the other. Both seeds pass with that order left out |
 
 ## Other leads
 
 - **400 nodes on a slow network refused over half of Larchmont's load,** at `ff8772ee`, and `status` called sound links down. Relay groups probably fall apart there ([the run](full-size.md#why-the-rate-is-missed)). No test shows it yet.
+  - **Fixed,** as [sound-links-called-down](bugs/sound-links-called-down.md), though the whole collapse was never reproduced.
 - **Waits beside a paused node on a slow network** break the outside check's B7 and G7, as they do at `8f28e373` ([the runs](../results/outside.md#with-leases)). One run of torture broke promise 7 too, with a replan that waited 2,019 ms on a crowded disk. Neither was traced.
+  - **Not traced.**
 - **A backup of format 2 or 3 that mixes two stops** can still pass, if the older shards have had a forced recovery, or if the cycles tell nothing and no newer shard points to a slot that they had yet to use ([why](converting.md#directories-from-two-stops)).
+  - **Open:** [two-stops-converted](bugs/two-stops-converted.md).
 - **[tester-core-1](bugs/tester-core-1.md) costs more than it did.** If one member's log is lost and the power cut tears another's last write, nothing proves that no write is lost. That took `recover --accept-loss` for the group, and now takes a salvage of the whole cluster.
   The outside check has no step for it, and stops there. Since [the log is written once](writing-once.md), a power cut can do that only to a batch that is copied: one within a single block, or on a disk whose syncs take over 5 ms.
+  - **Open,** and now in that bug's file, with a test.
 - **`StuckDisksTest` passes though a leader ignores `NO_ROOM`,** and its two tests of that did at `b22995f8` too. So they don't reach `Progress.lacksRoom`. `ShortOfRoomTest.aNodeWhoseDiskIsTooSmallReturnsOnceTheHeapIsEmptied` and `andIfAllOfItsStateIsStillInItsLog` do, and both fail if it is ignored.
+  - **No bug.**
 
 ## Since the new data path
 
 - **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced. Such a queue overflows long before G9 acts, which takes a frame of 4,096 cuts. Production's holds two million, so that takes eight of the widest objects at once, or a silent shard. This is from reading.
+  - **Not traced.** Seed 7005571 had the same queue, and was [no bug](reviewing-the-checks.md#checks-that-this-review-changed).
 - **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
+  - **Not traced.**
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
+  - **Not traced.**
 - **A lost reference keeps whatever has its slot alive,** since a mark from another shard now goes by slot. After a salvage that can keep garbage for as long as the reference is stored.
+  - **Fixed.** After a loss, marks check generations (`Tracer.checksGenerations`). `FoundingStepsTest` shows that within a shard.
 - **Frames that the queues between a node's loops drop** are not told to credit.
+  - **Not traced,** changed or tested.
 - **From reading, and not tested:** a program that lies can send a blank that is already garbage as a message, which would block its channel for good; and a prepare reserves only its net growth, so a decision can take a shard a little past its limit. On a second reading, the net figure is exact for objects that are locked whole, since a decision makes all its changes at once. Only insertions into one table can together need a larger cell than each did alone. Such a table is at most about 32 KiB, and nothing fails at the limit but new work, so this was left.
+  - **No bug,** by reading. The client holds a blank as a root until its commit is resolved (T1), so the first case takes forged frames, and programs trust each other.
 - **`SweepUnderLocalTraceTest`** no longer reaches the overflow of a local trace's postponed edges.
+  - **Not traced.**
 - **Seed 6201795, at `e2f034bd`,** runs out of events, in a heap of 12 KiB that is 98% live. Nothing in it spins: calls end throughout, beside 586 complete cycles in 30 s. The simulator counts all of a run's events, and so takes that for a spin. Seed 514 at `e8dca077` was alike, and failed `SimulationTest`. There `StaleAttemptScenario` spent 14 s failing to make its object in such a heap. It now gives up after two rounds with no object. The limit is unchanged, so **any change of schedule can still fail that test.**
   A least rest between cycles for a shard that is full of live data was tried first, and was not enough for that seed. It was not kept, so such a shard still has cycles with no rest.
+  - **Fixed.** `SpinCheck` has since replaced the limit, and a full shard now rests (`FullOfLiveDataTest`).
 - **Four planted bugs survived 400 seeds** at that commit, and were given no more: `contact-at-acknowledgement`, `lost-edge-keeps-garbage`, `loops-share-numbers` and `pre-outage-not-traced`.
+  - **Fixed:** [each has a scripted test](reviewing-the-checks.md#planted-bugs).
 - **A coordinator that never lasts 30 s ends no full cycle while programs keep dying:** see [its file](bugs/dead-programs-outlast-restarts.md).
+  - **Fixed.**
 - **One of three nodes that is away for the grace period is dropped from every group** (R9). If another then never returns, the directory has one member, and it takes a salvage. At `8f28e373`, `recover --gone` would have done.
+  - **Open:** [last-of-directory-needs-salvage](bugs/last-of-directory-needs-salvage.md).
 - **Seed 37, at `b198d1fd`, is mended.** A power cut left a member with a copy of the founding state and no entry, so its log named no members, and it tried to recover the group alone. An invariant ended the node. It now waits for a log that names them. The first fix counted such a copy as none, and an independent reading found that a salvage would then have thrown it away.
+  - **Fixed.**
 - **Rival `putAll`s in scopes queue for seconds on a small map with an index,** since they are then transactions. At `fe94e544` five took 2.2 to 2.8 s beside a build and a failed node, and one [ran out of time](../results/outside.md). Only the record was read.
+  - **No bug.** Each key is a transaction, and a loser may be refused (guarantee 17). In one run, 50 keys took 51 ms alone and 491 among five. With 500 keys, 5 of 20 calls ran out of time. The index always had as many entries as the map.
 - **Torture's `new-credentials` still restarts every node after each step,** so only `CredentialChangeTest` changes them on real processes with no restart.
+  - **Not traced.** Calls failed while credentials changed in seeds 470205 and 9505, and no cause is known.
 
 ## From the last outside check, and from reading the changed tests
 
 - **A slow network was taken for an overload at `5cf348f0`** ([seed 8101](../results/outside.md#the-last-check)). After the round trip became 100 ms, the median call took 186, 234 and 303 ms in successive seconds, and then 2,093 were refused.
   In each of the next nine seconds 17 to 852 more were, while calls took only 113 to 133 ms. So the credit seems to have stayed just short of the 700 or so calls that had to be in flight. That was right: see [slow-taken-for-overload](bugs/slow-taken-for-overload.md).
+  - **Fixed.**
 - **A slow disk was not noticed on a crowded machine** (seed 8102). Its peers were slow too, which may be the whole reason.
+  - **Not traced,** but probably the rule: a node is slow only at five times the median, so 40 ms more goes unnamed once its peers take over 10.
 - **Four rewritten tests had each lost a check,** which they have again, and pass. `CreditTest` made calls 2 to 5 times as costly, where its predecessor made them 20 to 50, and bounded the median in place of the mean.
   `HeapTest` no longer outlived a generation one object at a time. `SweepPaceTest` tied only channels to the pace of allocation. `ShardModel` took from the product which claims clash, and `ClaimedUseTest` now states that.
+  - **Fixed.**
 - **`SpinCheck` is looser than the limit that it replaced,** but for a loop that never sleeps. It passes any waste of under 250,000 events a second, however long, and any spin that ends a call for each 200 events. Seed 514 broke the old limit.
+  - **Partly fixed:** [only a few seeds may now exceed the old limit](reviewing-the-checks.md#earlier-changes).
 
 ## Two failures of the suite that never came again
 
 - **At `88129370` the `embedded` part never ended, once.** Its log was not kept, so the test is not known. It did not hang in 33 further runs on crowded cores, nor when the tests that race threads were repeated by themselves:
   a loop that fails (608 times), overtaken writes (666), shared transactions (163) and blocked callbacks (110). It may be a call that never ends, which would be a bug of the client's, or `UnlinkingWhenFullTest`, which
   tried for ever to be told that a shard is full, and now fails after 200 missed deadlines. Those tests' timeouts did nothing, since they interrupt, and a blocking call heeds no interrupt. They now end the test and print every thread's stack.
+  - **Not traced.**
 - **At `ff8772ee` a paused node of `DurabilityTest` stopped cleanly as it woke,** as it would on a signal, while a second suite on the machine was ending. No code of the test's asks for that, and a local cluster checks a process's
   time of birth before it signals. The sender was not found.
   A second reading found none either. Only the JVM's shutdown hook stops a node cleanly, and the tests send SIGTERM only through Java's handles, which check a process's time of birth.
   A signal from outside would wait until the node woke, as this one did. Linux also sends SIGHUP to a process group that is orphaned while a member is stopped, but that should have ended the other nodes too.
+  - **Not traced.**
 
 ## The last check's seeds
 
 [Seven of 15,000 new seeds failed](../results/last-seeds.md) at `5cf348f0`, and two more in the next thousand. An independent check traced all nine, and none is a wrong answer.
 7013345 and 7015626 were [salvage-drops-third-copy](bugs/salvage-drops-third-copy.md). The other seven were faults of the simulator's own checks.
 The search for an order now begins again with other preferences when it is stuck, and says so if it gives up. The collector's due rests are excused outside an outage too. The scrubber is given two passes over its disk, and the last audit 35 s.
-With those changes applied to `c0f53b60`, 7013555, 7008622, 7002670 and 7003115 pass. **Two still fail.** The search gives up on 7013790. To shuffle every call, or only answered ones, failed on 7013555 too.
+With those changes applied to `c0f53b60`, 7013555, 7008622, 7002670 and 7003115 pass. Two still failed. The search gave up on 7013790. To shuffle every call, or only answered ones, failed on 7013555 too.
 In 7015456 the damage is mended, but by then the logs are so long that they are still being replayed 40 s after the power cut.
 
-**`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. The test was probably at fault, and is mended.
+**All nine are now fixed.** [The review](reviewing-the-checks.md#checks-that-this-review-changed) has 7013790, 7005571 and 7015456. The last was not only the check's fault: it also showed [hand-over-waits-for-replay](bugs/hand-over-waits-for-replay.md).
+
+**`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. **Probably no bug:** the test seems to have been at fault, and is mended.
 The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.
 An independent check saw both steps on real nodes, though never the failure itself. The test now waits for "can't write", and still needs the node to hang as it stops.
 
 ## Seen while the bugs of `c0f53b60` were fixed
 
-- **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`, and **seed 266** ("the audit makes no progress", after a salvage) near `284f0825`. Later changes moved both schedules. Neither is traced.
+- **Seed 285** ("boundaries keep breaking in a clean outage") failed at `10ada2f0`.
+  - **Open:** [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md).
+- **Seed 266** ("the audit makes no progress", after a salvage) failed near `284f0825`.
+  - **Not traced.** It passes at that commit and at six around it, so it probably failed on a state that was never committed. None of the new seeds below failed in that way.
 - **`LossReportTest` failed once, under a load of five times the cores.** Its six nodes had not settled into two trios, which it assumed. The test was wrong, and is mended. The planner waits only half a second for more nodes, and a plan that is made for four or five never becomes two trios. Run alone, it gave none in six of the eight orders of arrival.
+  - **No bug.**
 - **Recorded runs on crowded cores broke the bound on waits during planned work,** and a few calls ended after their deadlines. They were not repeated on quiet cores.
+  - **Not traced.**
 - **A late resend of `unprotect`, `drain` or `maintenance`** could undo a later command. This is from reading. The copy must be held up on its way to a node that leads when it arrives. A fix needs each command to name the state that it was meant for, as `discard` does.
+  - **Fixed:** it was reproduced, as [late-command-undoes-a-later-one](bugs/late-command-undoes-a-later-one.md).
 - **MicroRaft logs what is thrown while it takes a ballot, and carries on.** From reading, that loses only a message: what our store and transport throw is thrown again by `Consensus.settle`, and a vote is sent only after it is recorded. To call its handlers directly would not reach the start of an election, which has a guard of its own.
+  - **No bug,** by reading.
 - **600 watches of 1,000 objects each** reran 1,262 queries a second on an idle heap, and saw changes 3 to 5 s late, in one run with no control.
+  - **Open:** [large-watches-rerun-when-idle](bugs/large-watches-rerun-when-idle.md).
 - **The simulator seldom relinks an id** (T7): none of 150 seeds with foundings did. That rule rests on unit tests and on real processes.
+  - **Not changed.**
 - **`TortureTest` failed once at `a5fb0954`, under a load of six times the cores.** A transaction that only read was refused after 2,594 ms, where the check allows 2,500. Reads took 48 ms at the median in that run. That the load was the cause is likely, but not shown.
+  - **Not traced.**
 - **An outside run of `upgrade` had one call miss its deadline,** on four shared cores. It was not repeated.
+  - **Not traced.**
 - **`ContainerMemoryTest` failed once, beside a second suite on the same disk.** One of some 32 blocking writes of 500 KB was refused as an overload. [slow-taken-for-overload](bugs/slow-taken-for-overload.md) has its likely cause.
+  - **Not traced,** though its likely cause is fixed.
 - **Eight tests failed at `6e96453e`, in one run under a load of six to seven times the cores.** `TortureTest`, `AvailabilityTest`, `LateOutcomesTest` and `OlderWritersTest` had calls that were late. `CollectionTest` and `ExactlyOnceTest` ran out of time.
   `OverloadTest` and `ContainerMemoryTest` had calls refused as an overload, before [slow-taken-for-overload](bugs/slow-taken-for-overload.md) was fixed. That the load caused the others is likely, but was not shown.
+  - **Not traced.**
 - **Shards that are added after two restores in a row** skip generations from the same range, so their gap can be far smaller than H9's. No id was seen to repeat.
+  - **Not traced.**
 - **After a salvage has lost a list's page,** every `add` that reaches it throws `LostException`.
+  - **Fixed:** [lost-page-stops-list](bugs/lost-page-stops-list.md).
 - **A relay that carries a detour's large answers** was twice named slow, and lost its shard. And on crowded cores a cold start had calls refused as an overload, with no control.
+  - **Not traced.** A start from idle refused nothing in virtual time, but a cold JVM was not tried. That comparison found [stall-taken-for-overload](bugs/stall-taken-for-overload.md).
+- **`scope.lease` of a message that can't be decoded** was suspected of losing it.
+  - **No bug.** A lease decodes nothing. `message()` throws, and the message stays leased (`JobsTest`).

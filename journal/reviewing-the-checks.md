@@ -1,0 +1,69 @@
+# Reviewing the checks
+
+**Decision.** Each change to a check since `c0f53b60`, and five earlier ones, was read by someone who had not written it. Where strictness had been lost it was put back, except where this says otherwise.
+
+## Changes since `c0f53b60`
+
+| check | verdict |
+|---|---|
+| The collector's rests | **Sound.** Only idle time after a completed cycle is excused, up to five times its length, so a stuck or abandoned cycle earns nothing. The bound of three cycles is unchanged. It does believe the coordinator about that length |
+| The scrubber | **Sound.** The further wait is two readings of that disk, at the seed's page size and latency |
+| The last audit's 35 s | **Too wide, and narrowed.** Only a tiny memory budget needs it. The other three seeds in five have 8 s again |
+| `ZoneOutageTest` | **Too wide, and narrowed.** Any group in two zones was exempt from 30 s after the cluster began. Now every node of the missing zone must have been away for the grace period, less one heartbeat |
+| `GoneForGoodTest` | **As strict.** It judges the same 40 seeds, and perhaps more |
+| `SimulatedConversionTest` | **As strict.** Code moved, and no assertion changed |
+| `PowerCuts` | **As strict.** Its files now have one time, as after a real power cut. So it says nothing of the check of their times |
+| `RollingUpgradeTest` | **Stricter.** It runs the real last release, and its load goes on through `finish-upgrade`. That load now uses the new client, so the old client only adds to counters |
+| `GoldenFramesTest` | **Stricter.** It runs under both protocols |
+| The simulator's `HandOverTest` | **Stricter in seeds.** Twelve must meet the same 0.94 |
+| `LossReportTest` | **As strict.** Only the choice of the doomed shard changed, and it is the same wherever the old code found one |
+| Torture's 30 s for a stop | **Too wide, and narrowed.** The manual allows 30 s, which a stop beside a fault may need. The scene of maintenance has a whole cluster, and kills after 10 s again. Torture has never reported a slow stop as such, only the calls that fail for it |
+
+## Earlier changes
+
+| check | verdict |
+|---|---|
+| `SpinCheck`, for a total of 5 million events | **Looser, and partly restored.** The total failed sound seeds, so it can't judge one. `SimulationTest` now fails if over 10 of its 1,000 seeds pass it. None of 2,000 new seeds did. Waste that is both slow and rare still passes |
+| Churn spares the coordinator | **Restored in the simulator.** `ChurnSceneTest` also restarts it once a minute, and `ShortCoordinatorsTest` every 10 s. **Not in torture.** That change was tried on crowded cores, where 14 of 34 restarts took 12 minutes, and the run was stopped with no verdict |
+| The power cut waits for both end records | **Restored.** The wait stays, since it checks the scrubber. A quarter of the scenes then lose one record just before the cut. To skip the wait on one disk was tried first, and met the case once in 1,000 seeds |
+| No `init` beside a restore | **Not restored.** To order emptied seeds to found a cluster makes a second one, [as the manual says](../docs/operating/deploying.md), and the checks know of only one. `BlankSeedsTest` covers such seeds when they are left alone. `CopyWatch` was off for restored clusters before that change too, and still is |
+| Cuts wait for repairs and joins | **Restored.** Both waits now apply only after a salvage, which is their stated reason |
+
+## Checks that this review changed
+
+These have had no second reading.
+
+- **The search for an order** gave up on seed 7013790, and on the new seed 9000425. Its restarts shuffled the last writers, and hoped. `BackjumpingSearch` runs each call as late as it may, and from a dead end jumps back to the calls that wrote the cells at fault.
+  It explains both. It can only find an order, so the full search of `c0f53b60` still gives every verdict against the product. Fifteen bugs that are planted in collections were run again, and all were caught, twelve of them by the search.
+- **A relinking seed's remote queue** holds at least 200 references, which is a second of that load. With 10, seed 7005571 gave up every cycle, as G7 says it must. It passes with 255, which was the figure tried. Other seeds still draw 10.
+- **A clean outage** may have one more boundary for each shard that opens in it. That excuses an open bug, [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md), which has a test of its own.
+- **No node goes for good while another is suspended.** The storm meant to wait for a whole cluster, but believed a paused node that said it was caught up. Seed 9004130 so met [last-of-directory-needs-salvage](bugs/last-of-directory-needs-salvage.md), which has a test too.
+- **The slowest disks are made quicker** after the scene of unseen damage, for the reason below.
+
+## Slow replays
+
+Seeds 7015456 and 9000512 did not repair themselves within 40 s of that scene's power cut. Both read 512 bytes at a time from a disk that takes up to 4 ms, with a cache of 1 KiB, and their logs had grown while the scrubber worked.
+That is about 200 KB a second, for all of a node's groups. Production reads 256 KiB at a time.
+
+| tried | seed 9000512 |
+|---|---|
+| Excusing one read for each entry replayed | repaired after 58 s, and failed in the next scene |
+| Also for a new leader; also waiting for followers; excusing it in every scene | failed alike. Members that had fallen out of the cache never caught up with the load |
+| Mending [hand-over-waits-for-replay](bugs/hand-over-waits-for-replay.md), which those traces showed | repaired after 19 s, and failed in the next scene |
+| That, with no excuse, and disks that read at least 1 MB a second from the power cut on | **passes,** and so does 7015456 |
+
+So the limit is still 40 s, and the excuse was deleted. A node whose disk reads no faster than its log grows can't catch up under load, and this scene no longer asks it to.
+
+## Planted bugs
+
+`tools/plant-bugs --scripted` stopped at a patch of a resource, and took a test that throws for one that passes. Both are mended, and all 97 were then caught.
+Seven bugs had survived 300 or 400 seeds. Each is now scripted, and was seen to be caught.
+
+| bug | test |
+|---|---|
+| `root-not-checked-after-write` | `DeletedCollectionTest` |
+| `founding-keeps-arrivals` | `RelinkingTest` |
+| `contact-at-acknowledgement` | `OneWayOutageFuzzTest` |
+| `loops-share-numbers` | `SeveralLoopsTest` |
+| `founding-keeps-forwarders`, `lost-edge-keeps-garbage` | new, in `FoundingStepsTest` |
+| `pre-outage-not-traced` | new, in `RacesTest`. `OneWayOutageFuzzTest` misses it, though it frees live objects |
