@@ -129,3 +129,13 @@ An independent check saw both steps on real nodes, though never the failure itse
   - **Not traced.** A start from idle refused nothing in virtual time, but a cold JVM was not tried. That comparison found [stall-taken-for-overload](bugs/stall-taken-for-overload.md).
 - **`scope.lease` of a message that can't be decoded** was suspected of losing it.
   - **No bug.** A lease decodes nothing. `message()` throws, and the message stays leased (`JobsTest`).
+- **A middle version could not open a map** once an entry's keys depended on its mixture of floats.
+  - **Fixed:** [rounded-keys-stop-open](bugs/rounded-keys-stop-open.md).
+
+## Four of 13,000 seeds from 9000000
+
+[The review](reviewing-the-checks.md#checks-that-this-review-changed) has 9000425, 9000512 and 9004130.
+
+- **Seed 9008074, at `c010c704`:** "a node has no room to checkpoint and trim", which S9 forbids. After a salvage, one node installed 27 copies and recovered 9 groups at once, on a disk of 256 KiB that its logs shared.
+  One log had 61,600 bytes of that. It grew from 11 to 35 KB in 40 ms, by 6 KB of it after its room was gone, and a write was then refused. The run ends there, so whether the node would have got going again is not known.
+  - **Not fixed, and only partly traced.** It is probably a fault of the product. Which records went past the limit is not known. The suspects are those that no check of room holds back, such as a recovery's. No test shows it.

@@ -23,7 +23,7 @@
 
 | check | verdict |
 |---|---|
-| `SpinCheck`, for a total of 5 million events | **Looser, and partly restored.** The total failed sound seeds, so it can't judge one. `SimulationTest` now fails if over 10 of its 1,000 seeds pass it. None of 2,000 new seeds did. Waste that is both slow and rare still passes |
+| `SpinCheck`, for a total of 5 million events | **Looser, and partly restored.** The total failed sound seeds, so it can't judge one. `SimulationTest` now fails if over 10 of its 1,000 seeds pass it. None of 7,000 new seeds did. Waste that is both slow and rare still passes |
 | Churn spares the coordinator | **Restored in the simulator.** `ChurnSceneTest` also restarts it once a minute, and `ShortCoordinatorsTest` every 10 s. **Not in torture.** That change was tried on crowded cores, where 14 of 34 restarts took 12 minutes, and the run was stopped with no verdict |
 | The power cut waits for both end records | **Restored.** The wait stays, since it checks the scrubber. A quarter of the scenes then lose one record just before the cut. To skip the wait on one disk was tried first, and met the case once in 1,000 seeds |
 | No `init` beside a restore | **Not restored.** To order emptied seeds to found a cluster makes a second one, [as the manual says](../docs/operating/deploying.md), and the checks know of only one. `BlankSeedsTest` covers such seeds when they are left alone. `CopyWatch` was off for restored clusters before that change too, and still is |
