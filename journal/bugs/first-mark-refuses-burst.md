@@ -4,7 +4,7 @@
 
 **Found by** an independent check.
 
-**How it showed.** One version of a program made 2,000 `putAsync` calls on different keys of a new map, and many were refused. Each value had a set of records with the same first component, and a lambda indexed the set's size. In a second run, all went through in three seconds. Nothing is lost.
+**How it showed.** One version of a program made 2,000 `putAsync` calls on different keys of a new map, and 240 to 1,032 were refused in a fresh JVM. Each value had a set of records with the same first component, and a lambda indexed the set's size. In another run, all went through in three seconds. Nothing is lost.
 
 **Cause.** Since [lookalikes-hide-entry](lookalikes-hide-entry.md), such a value needs a mark, even if no older program exists. Every write that begins before the first has committed reads and writes the header, so they conflict and run again. The last release wrote no marks.
 

@@ -225,6 +225,31 @@ class OlderViewsTest extends IndexCase {
         assertThrows(DeclarationException.class, () -> open(SecondLoad.class, changed));
     }
 
+    @Immutable
+    @HeapName("Lorry")
+    record OldLorry(float tare, float cargo, float limit, boolean open) {}
+
+    @Immutable
+    @HeapName("Lorry")
+    record NewLorry(double tare, double cargo, double limit, boolean open) {}
+
+    @Test
+    @KnownBug("mixture-mark-spares-the-ends")
+    void anOlderWriterHidesNoEntryFromTheVersionWithOnlyDoubles() {
+        Index<NewLorry, Boolean> over = Index.of("over", Boolean.class, it -> it.open && it.tare + it.cargo > it.limit);
+        var older =
+                open(OldLorry.class, Index.of("over", Boolean.class, it -> it.open && it.tare + it.cargo > it.limit));
+        var newer = open(NewLorry.class, over);
+        newer.put("k", new NewLorry(0.1, 0.2, 0.3, false));
+        assertEquals(List.of("k"), newer.find(over, false));
+        try {
+            older.put("k", new OldLorry(0.1f, 0.2f, 0.3f, true));
+            assertEquals(List.of("k"), newer.find(over, true));
+        } catch (WrongTypeException refusal) {
+            assertFalse(refusal.mayHaveTakenEffect());
+        }
+    }
+
     @Test
     void theOldestWriterWarnsAVersionThatHasWidenedSomeOfItsFloats() {
         Index<SecondLoad, Boolean> room = Index.of("room", Boolean.class, it -> it.open && it.weight < it.limit);

@@ -1,0 +1,13 @@
+# mixture-mark-spares-the-ends: an older program's write hides an entry from the one with only doubles
+
+**Status.** Open. No fix has been tried yet.
+
+**Found by** an independent check.
+
+**How it showed.** Three floats were widened, and a lambda tested `open && tare + cargo > limit`. With 0.1, 0.2 and 0.3 stored, the older program set `open`. The newer one's search then missed the entry.
+
+**Cause.** From reading the code: a write is refused only if its keys change when all its floats are rounded the other way together. If they change only for [a mixture](two-widened-floats-hide-entry.md), it leaves a mark, which stops no program that has only doubles.
+
+**What is left to try.** Refuse the write if any mixture of the writer's own floats gives other keys.
+
+**Tests.** `OlderViewsTest.anOlderWriterHidesNoEntryFromTheVersionWithOnlyDoubles` is expected to fail.
