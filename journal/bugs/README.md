@@ -348,6 +348,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 |---|---|---|
 | [abandoned-transaction-keeps-garbage](abandoned-transaction-keeps-garbage.md) | a body that never completed kept all that it had read | fixed |
 | [added-index-stops-old-writers](added-index-stops-old-writers.md) | an index on a new component failed every write of the older program | fixed |
+| [admitted-puts-refused](admitted-puts-refused.md) | a map's puts are let in, and then their own requests are refused | open |
 | [appends-outlast-deadline](appends-outlast-deadline.md) | a transaction of 5,000 appends ran out of time | fixed |
 | [backup-across-finish-upgrade](backup-across-finish-upgrade.md) | a backup said protocol 9, and held shards of protocol 10 | fixed |
 | [backup-beside-bad-disk](backup-beside-bad-disk.md) | a backup never ended while one node's disk failed or hung | fixed |
@@ -417,6 +418,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | fixed |
 | [finish-upgrade-bars-transaction](finish-upgrade-bars-transaction.md) | on crowded nodes, a transaction within the limits could never commit under protocol 10 | fixed |
 | [finish-upgrade-fills-heap](finish-upgrade-fills-heap.md) | finishing an upgrade made a working heap refuse allocations | fixed |
+| [first-mark-refuses-burst](first-mark-refuses-burst.md) | a burst of writes to different keys conflicts over one mark in the map's header | open |
 | [first-search-outlasts-transaction](first-search-outlasts-transaction.md) | a first search read the whole map in its transaction | fixed |
 | [flock-wrapper-refused](flock-wrapper-refused.md) | a node would not start under a script that locks its data directory | fixed |
 | [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledged a message if another future's stage that waited for it was given up | fixed |
@@ -454,13 +456,17 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
 | [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
+| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | open |
 | [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
 | [lookalikes-skip-checks](lookalikes-skip-checks.md) | an index's checks passed over values with lookalikes, so searches missed them | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [lost-page-stops-list](lost-page-stops-list.md) | after a salvage had lost a list's last page, nothing could be added to it | fixed |
+| [made-up-value-fails-put](made-up-value-fails-put.md) | `put` threw a constructor's `AssertionError` for a value that the program never made | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
 | [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | fixed |
+| [marks-overwrite-each-other](marks-overwrite-each-other.md) | one commit kept only the last of its marks, so an older program's search missed an entry | fixed |
 | [meta-annotation-finds-no-cluster](meta-annotation-finds-no-cluster.md) | `@WithDriftwood` failed on an annotation of the user's own | fixed |
+| [mixture-mark-spares-the-ends](mixture-mark-spares-the-ends.md) | an older program's write hides an entry from the one with only doubles | open |
 | [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | fixed |
 | [moved-record-inherits](moved-record-inherits.md) | a record that an older program moved took the newer fields of the value that it replaced | fixed |
 | [mutable-sibling-spoils-index](mutable-sibling-spoils-index.md) | other records of a sealed interface entered an accessor's index | fixed |
@@ -516,6 +522,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [restore-repeats-ids](restore-repeats-ids.md) | a restored cluster gave new objects the ids of those made after the backup | fixed |
 | [retired-component-dropped](retired-component-dropped.md) | setting a list took a retired component from its unchanged elements | fixed |
 | [reused-key-array](reused-key-array.md) | a key was encoded after its call had returned | fixed |
+| [rounded-keys-stop-open](rounded-keys-stop-open.md) | a program whose floats gave an entry other keys could not open the map | fixed |
 | [safe-to-stop-after-restart](safe-to-stop-after-restart.md) | safe-to-stop forgot a cut link when a follower restarted | fixed |
 | [safe-to-stop-beside-cut-link](safe-to-stop-beside-cut-link.md) | safe-to-stop passed for a leader whose followers could not hear each other | fixed |
 | [salvage-drops-third-copy](salvage-drops-third-copy.md) | a salvage during a move deleted a sound copy before it was replaced | fixed |
@@ -536,6 +543,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
+| [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | open |
 | [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
 | [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | fixed |
 | [sound-links-called-down](sound-links-called-down.md) | relay groups fell apart in a large cluster, and `status` called sound links down | fixed |
@@ -557,11 +565,13 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [stray-seed-behind-a-name](stray-seed-behind-a-name.md) | a stray seed can still win if its cluster could be the one that the seeds name | **open** |
 | [stray-seed-takes-writes](stray-seed-takes-writes.md) | a program joined another cluster, which confirmed its writes | fixed |
 | [stuck-moves-block-others](stuck-moves-block-others.md) | moves that waited for a dead shard blocked migrations between healthy ones | fixed |
+| [suspended-leaver-not-taken-back](suspended-leaver-not-taken-back.md) | a move's source that was away past `grace` never votes again | open |
 | [synchronized-body-hangs](synchronized-body-hangs.md) | a read inside `synchronized (tx)` never ended | fixed |
 | [taken-after-failed-commit-loses-message](taken-after-failed-commit-loses-message.md) | an unreadable message was lost if it was taken after its commit had failed | fixed |
 | [taken-after-scope-loses-message](taken-after-scope-loses-message.md) | an unreadable message was lost if it was taken after its scope had closed | fixed |
 | [taken-after-throw-takes-nothing](taken-after-throw-takes-nothing.md) | `taken()` returned a message that was back in its channel | fixed |
 | [third-host-not-used](third-host-not-used.md) | a shard kept two members on one host, though a third host could hold one | fixed |
+| [third-zone-drops-voter](third-zone-drops-voter.md) | a move that spreads a shard leaves it two voters for the whole copy | open |
 | [tickets-stop-large-transactions](tickets-stop-large-transactions.md) | one program's tickets and leases kept out a large transaction | fixed |
 | [timed-out-sends-outgrow-heap](timed-out-sends-outgrow-heap.md) | sends that their callers had timed out filled the Java heap | fixed |
 | [timed-out-stage-is-acknowledged](timed-out-stage-is-acknowledged.md) | a commit acknowledged a message whose stage had timed out before it ran | fixed |
@@ -599,4 +609,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
 | [written-float-gets-others-digits](written-float-gets-others-digits.md) | a number that an older program wrote was given another key's digits | fixed |
 | [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
+| [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) | a node with no zone relieves nobody in a zoned cluster on one host | open |
 | [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |

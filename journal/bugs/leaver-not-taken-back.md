@@ -15,6 +15,6 @@ The first idea was to take it back whenever there are fewer voters than placed n
 Only the leader remembers those. If another is elected while the node catches up, the node is dropped as before.
 
 **Tests.** `LeavingVoterTest.evenIfItHasRestartedSinceTheMoveBegan`, which failed without the fix, and the one after it.
-`ReplicationTest.aConfigurationThatMayNotBeCommittedExcusesNobodyFromARecovery` used this bug to have a node dropped, and now shrinks the placement for that step. So did `KeepingCopiesTest.aRemovedMemberKeepsItsCopyUntilItsSuccessorHasOne`, which now pauses it.
+`ReplicationTest.aConfigurationThatMayNotBeCommittedExcusesNobodyFromARecovery` used this bug to have a node dropped, and now shrinks the placement for that step. So did `KeepingCopiesTest.aRemovedMemberKeepsItsCopyUntilItsSuccessorHasOne`, which now pauses it, and `DrainedTooSoonTest`, which kills it again as it catches up.
 
 **Cost.** A node that is leaving catches up once more.

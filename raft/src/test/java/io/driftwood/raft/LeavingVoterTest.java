@@ -135,6 +135,20 @@ class LeavingVoterTest {
         cluster.await("move", () -> voters(cluster).equals(List.of(1, 3, 4)));
     }
 
+    @Test
+    @KnownBug("suspended-leaver-not-taken-back")
+    void oneThatWasDroppedForItsSilenceIsTakenBackToo() {
+        Cluster cluster = copying();
+        cluster.node(LEAVING).pause(true);
+        cluster.run(1000);
+        cluster.node(1).deliver(replication -> replication.outwaited(List.of(LEAVING), false));
+        cluster.run(1000);
+        cluster.node(LEAVING).pause(false);
+        cluster.node(1).deliver(replication -> replication.outwaited(List.of(), true));
+        cluster.run(5000);
+        assertEquals(List.of(1, LEAVING, 3), voters(cluster));
+    }
+
     private static Cluster copying() {
         Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
         cluster.isolate(4);

@@ -15,7 +15,9 @@ import io.driftwood.platform.Link;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -86,6 +88,27 @@ class LateCommandTest extends ThreeNodeCase {
                 .toList()
                 .forEach(this::await);
         assertTrue(cluster.map().nodes().stream().allMatch(node -> node.maintenanceMs() > 0));
+    }
+
+    @Test
+    @KnownBug("slow-operator-starved")
+    void aFarOperatorIsHeardWhileANearOneListsTheRoots() {
+        await(heap.setRoot("orders", await(heap.allocate(Place.onShard(1), Draft.of()))));
+        SimulatedHost host = net.addHost("far operator", Link.Role.OPERATOR);
+        SimulatedProcess away = host.start(new SeededRandom(3));
+        var far = Operator.embed(Options.seeds(cluster.seeds()), away, away, away::wake);
+        away.begin(far.actor(), () -> {});
+        int shard = cluster.map().rootShard();
+        String leader = requireNonNull(cluster.leaderOf(shard)).host().address();
+        String protect = RootCommand.protect("orders", HOUR_MS).word();
+        var call = far.operator().askNodeAsync(leader, AdminCommand.ROOTS, "" + shard, protect);
+        while (!call.isDone()) {
+            Runnable release = net.stall(frame -> frame.from() == host);
+            world.runFor(50 * MS);
+            ask(RootCommand.LIST);
+            release.run();
+        }
+        assertEquals(1, ask(RootCommand.LIST).protections().size());
     }
 
     private void ask(AdminCommand command, String arguments) {
