@@ -1,6 +1,6 @@
 # zoneless-node-gets-no-share: a node with no zone relieves nobody in a zoned cluster on one host
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent check of the fix of [zoneless-node-shares-host](zoneless-node-shares-host.md). No release has it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `shareUnlabelled` counts it as in every zone of its host at once.
 
-**What is left to try.** Apply that rule only if the host's labelled nodes agree. It was kept meanwhile, since without it one host can get a majority of every group.
+**Fix.** That rule applies only if the host's labelled nodes agree. Where they differ, the labels were already believed before the host, and a node with none is in a zone or a rack of its own, as in the last release.
 
-**Test.** `HostsTest.aNodeWithNoZoneTakesItsShareOfAZonedClusterOnOneHost` is expected to fail.
+**Test.** `HostsTest.aNodeWithNoZoneTakesItsShareOfAZonedClusterOnOneHost`, which failed without the fix.
+
+**Cost.** None.

@@ -16,10 +16,12 @@ import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -182,6 +184,9 @@ final class PlacementModel {
         long usableBytes;
         int members;
 
+        /** Of a host: the levels at which its nodes have different labels, as in a trial cluster on one machine. */
+        private final Set<Site.Level> spanned = EnumSet.noneOf(Site.Level.class);
+
         boolean isDown() {
             return usableNodes == 0 && nodes > 1;
         }
@@ -274,11 +279,12 @@ final class PlacementModel {
             return sharing;
         }
 
-        /** A host is in one rack and one zone, even if a node on it has not been told which. */
+        /** A host is in one rack and one zone, even if a node on it has not been told which, unless its other nodes name several. */
         private static boolean shareUnlabelled(NodeModel one, NodeModel other, Site.Level level) {
             return one.host == other.host
                     && (one.entry.site().label(level).isEmpty()
-                            || other.entry.site().label(level).isEmpty());
+                            || other.entry.site().label(level).isEmpty())
+                    && !one.host.spanned.contains(level);
         }
 
         /** The member that shares the most with the others. */
@@ -314,6 +320,7 @@ final class PlacementModel {
         this.seen = seen;
         highestShard = map.highestShard();
         Map<String, FailureDomain> domains = new HashMap<>();
+        Map<String, String> labelsOfHosts = new HashMap<>();
         for (NodeEntry listed : map.nodes()) {
             NodeModel node = new NodeModel(
                     listed,
@@ -321,6 +328,7 @@ final class PlacementModel {
                     seen);
             nodes.add(node);
             byId.put(listed.id(), node);
+            noteLabels(node, labelsOfHosts);
             node.zone.nodes++;
             if (!node.isUsable()) continue;
             usable.add(node);
@@ -331,6 +339,15 @@ final class PlacementModel {
 
         directory = load(map.directoryGroup());
         for (ShardEntry entry : map.shards()) shards.add(load(entry));
+    }
+
+    private static void noteLabels(NodeModel node, Map<String, String> labelsOfHosts) {
+        Site site = node.entry.site();
+        for (Site.Level level : List.of(Site.Level.ZONE, Site.Level.RACK)) {
+            String label = site.label(level);
+            String other = label.isEmpty() ? null : labelsOfHosts.put(level + site.host(), label);
+            if (other != null && !other.equals(label)) node.host.spanned.add(level);
+        }
     }
 
     private GroupModel load(ShardEntry entry) {
