@@ -48,10 +48,14 @@ class Backups(Nemesis):
                 self.rig.await_whole()
                 if not command.is_alive(): break
             command.join()
-            self.notes["gave_up"] = not spans[0]
-            span = spans[0] or self._back_up()
-        if not span: raise Stuck("backup failed on a cluster that was whole again: see commands.log")
+            span = self._backup_at_last(*spans)
         self._restore_elsewhere(span)
+
+    def _backup_at_last(self, span):
+        self.notes["gave_up"] = not span
+        span = span or self._back_up()
+        if not span: raise Stuck("backup failed on a cluster that was whole again: see commands.log")
+        return span
 
     def _disturb(self, node):
         do, undo = self.dice.choice([(lambda: self.rig.kill(node), lambda: self.rig.start(node)), (node.pause, node.resume), (lambda: self._cut([node]), self._mend)])

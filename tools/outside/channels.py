@@ -5,6 +5,7 @@ from nemesis import LEASE
 
 # A shard's clock counts whole milliseconds.
 TICK = 2000
+CAPACITY_OF_CHANNEL_0 = 2
 
 
 class Channels:
@@ -29,7 +30,9 @@ class Channels:
         takes, taken, mail = collections.defaultdict(list), {}, collections.defaultdict(list)
         for c in self.calls:
             if "channel" in c or "from" in c: mail[c.get("channel", c.get("from"))].append(c)
-            if "from" in c and (c["outcome"] == "unknown" or "doubt" in c): self.broke("D21", "a receive's outcome was unknown", c)
+            if ("from" in c or c["op"] in ("lease", "close")) and (c["outcome"] == "unknown" or "doubt" in c): self.broke("D21", "a receive's outcome was unknown", c)
+            if c["op"] == "send" and c["outcome"] == "refused" and "locked by a transaction" in c.get("why", "") and c["end"] - c["start"] < S:
+                self.broke("D64", "a send was refused at once, since a transaction had the channel's tail", c)
         receivers = {channel: {life(c) for c in calls if "from" in c} for channel, calls in mail.items()}
         for c in (c for c in self.calls if "got" in c):
             send, earlier = self.by_id.get(c["got"]), taken.get(c["got"])
@@ -43,6 +46,11 @@ class Channels:
             elif not earlier and not (c.get("repeat") and any(self.may_have_lost_leases(who, send["start"], c["end"]) for who in receivers[c["from"]])):
                 takes[c["from"]].append((c, send))
         self.count("G10 D3 D21", len(taken))
+        for channel, its in takes.items():
+            firsts = [(take, send) for take, send in its if not take.get("repeat")]
+            self.order_of_sends(its if channel < 3 else firsts)
+            self.empty_receives(firsts, [c for c in mail[channel] if "from" in c and c["outcome"] == "done" and "got" not in c])
+        self.capacity(mail[0])
         for channel in range(3):
             self.order_of_one_receiver(takes[channel])
         for channel in takes.keys() - range(5):
@@ -56,17 +64,43 @@ class Channels:
             else: self.broke("G10" + " D3" * (send["channel"] > 4), "a confirmed message never came, after a receiver had given up and left" + f": it {left.get(life(send))}" * (life(send) in left),
                              send, *[c for c in mail[send["channel"]] if c.get("saw") == send["id"]], wrong=True)
 
+    def order_of_sends(self, takes):
+        """If one delivery ended before another began, their sends took effect in that order."""
+        takes, marks = sorted(takes, key=lambda each: each[0]["end"]), [self.order.mark()]
+        ends = [take["end"] for take, _ in takes]
+        for take, send in takes:
+            marks.append(self.order.mark())
+            self.order.put(*marks[-2:])
+            self.order.put(marks[bisect.bisect_left(ends, take["start"])], send, marks[-1])
+            self.order.put(send, take)
+
+    def empty_receives(self, firsts, empties):
+        """None may find nothing, if a message was confirmed before it began and had its first delivery after it ended."""
+        confirmed, longest = sorted((each for each in firsts if each[1]["outcome"] == "done"), key=lambda each: -each[1]["end"]), None
+        self.count("B2 G2", len(empties))
+        for c in empties:
+            while confirmed and confirmed[-1][1]["end"] < c["start"]:
+                longest = max(longest or confirmed[-1], confirmed.pop(), key=lambda each: each[0]["start"])
+            if longest and longest[0]["start"] > c["end"]:
+                self.broke("B2 G2", "a receive found nothing, though a confirmed message was waiting throughout", c, *longest, wrong=True)
+
+    def capacity(self, calls):
+        """A message is surely there from the end of its send to the start of the first receive that saw it."""
+        first_seen, held = {c.get("saw", c.get("got")): c["start"] for c in reversed(calls)}, 0
+        sends = [c for c in calls if c["outcome"] == "done" and first_seen.get(c["id"], 0) > c["end"]]
+        self.count("D64", len(sends))
+        for _, change, send in sorted([(c["end"], 1, c) for c in sends] + [(first_seen[c["id"]], -1, c) for c in sends], key=lambda each: each[:2]):
+            held += change
+            if change > 0 and held > CAPACITY_OF_CHANNEL_0: self.broke("D64", "a channel held more than its capacity", send)
+
     def order_of_one_receiver(self, takes):
         """Each program sends to the channel from one thread. Repeats are in order too, unless a fence gave them back."""
-        last_of, latest = {}, None
+        last_of = {}
         for take, send in takes:
             before = last_of.get(life(send))
             if send["outcome"] == "done" and before and before["id"] > send["id"]:
                 self.broke("G10 D3", f"a program's message came after a later one of its own, which was a {before['op']}", send, before, take, wrong=True)
-            elif send["outcome"] == "done" and latest and latest["start"] > send["end"]:
-                self.broke("G10 B2 G2", "a message came after one that was sent when it had been confirmed", send, latest, take, wrong=True)
             last_of[life(send)] = max(before or send, send, key=lambda c: c["id"])
-            latest = max(latest or send, send, key=lambda c: c["start"])
 
     def order_of_a_tray(self, takes, receives):
         """One thread has sent them all. Receives that overlap are rivals, so one may pass a message that another holds, as may another client's."""

@@ -14,27 +14,21 @@ class Contents:
             self.count("D43", len(calls))
             for element in places.keys() - {c["id"] for c in calls if "appends" in c and c["outcome"] in ("done",) + IN_DOUBT}:
                 self.broke("D43 G9", "a list has an element whose append was refused, or never made", self.by_id.get(element, listing), wrong=True)
-            sizes = []
+            appenders = [self.by_id.get(element) for element in elements]
+            self.order.put(*[c for c, before in zip(appenders, [None] + appenders) if c and c is not before])
             for c in calls:
                 at = places.get(c["id"])
                 if "appends" in c and not at and (c["outcome"] == "done" or c["id"] in self.happened):
                     self.broke("D43 B1 G1", "an append was lost", c, wrong=True)
                 elif "appends" in c and at:
-                    sizes.append((c, at[0], at[-1] + 1))
                     if at != list(range(at[0], at[0] + c["appends"])): self.broke("D43 G9 G17", "a call's appends are not there once each, side by side", c, at, wrong=True)
                     if "w" in c and c["id"] not in self.happened: self.broke("D43 G17", "an append is there without the rest of its transaction", c, wrong=True)
-                if c["outcome"] == "done" and "size" in c: sizes.append((c, c["size"], c["size"]))
+                if c["outcome"] == "done" and "size" in c:
+                    size = c["size"]
+                    if size > len(elements): self.broke("D43 D4", "a list was once longer than it is at the end", c, wrong=True)
+                    else: self.order.put(*filter(None, appenders[max(0, size - 1):size] + [c] + appenders[size:size + 1]))
                 if c["outcome"] == "done" and "index" in c and elements[c["index"]:c["index"] + 1] != [c["element"]]:
                     self.broke("D43 D4", "an element is not at the index that a call gave", c, wrong=True)
-            self.find_a_shrinking(sizes)
-
-    def find_a_shrinking(self, sizes):
-        """Each is a call, in the order of their starts, with the list's size before and after it."""
-        ended, at, longest = sorted((s for s in sizes if s[0]["outcome"] == "done"), key=lambda s: s[0]["end"]), 0, (None, 0, 0)
-        for c, before, _ in sizes:
-            while at < len(ended) and ended[at][0]["end"] < c["start"]:
-                longest, at = max(longest, ended[at], key=lambda s: s[2]), at + 1
-            if before < longest[2]: self.broke("D43 D4", "a call found a list shorter than an earlier one had left it", c, longest[0], wrong=True)
 
     def removals(self):
         """A collection can't be found once its root is gone. So a call that begins after that must fail, and only then may one be turned away."""
@@ -52,6 +46,8 @@ class Contents:
                 else: self.broke("D4 D40", f"a read of a collection was answered, and had begun {when} after its root was removed", c, gone, wrong=True)
             elif c["outcome"] == "done" and c.get("lasting") and c["into"] in remains and c["id"] not in remains[c["into"]][1]:
                 self.broke("B1 G1 D40", "whoever removed a root did not find a confirmed write in its collection", c, remains[c["into"]][0], wrong=True)
+            elif c["outcome"] in ("refused", "declined") and c["into"] in remains and c["id"] in remains[c["into"]][1]:
+                self.broke("G9 D1 D40", "a write that failed with no doubt is in its collection", c, wrong=True)
             elif c["outcome"] == "declined" and not any(r["start"] < c["end"] for r in removals[c["into"]]):
                 self.broke("D4 D40", "a collection was called deleted, and was not", c, wrong=True)
 

@@ -1,7 +1,7 @@
 """Faults of disks: lost, old, damaged, failing, tight, and without power."""
 import contextlib, glob, os, signal, time
 from nemesis import Nemesis
-from rig import Stuck, sh
+from rig import Stuck
 
 
 class Disks(Nemesis):
@@ -17,7 +17,7 @@ class Disks(Nemesis):
         """One directory of a backup is copied back, which is no restore."""
         node = self._victim()
         self.rig.kill(node, how=signal.SIGTERM)
-        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        self._set_aside_a_copy(node)
         self.rig.start(node)
         self.rig.await_whole()
         self._hold(1, 3)

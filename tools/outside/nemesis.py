@@ -6,6 +6,12 @@ from rig import Box, Stuck, now, sh
 LEASE = 10
 
 
+def unnoticed(start, end, transaction=1):
+    """What befalls one node costs an election, and no more."""
+    span = dict(promises="D7", start=start, end=end)
+    return [dict(span, what="no failure"), dict(span, what="quick", plain=1, transaction=transaction)]
+
+
 class Nemesis:
     def __init__(self, rig, seed):
         self.rig, self.dice, self.nodes, self.programs, self.notes = rig, random.Random(seed), rig.nodes, rig.programs, {}
@@ -43,10 +49,10 @@ class Nemesis:
         self.notes.setdefault("required", []).append(dict(holds=bool(holds), promises=promises, otherwise=otherwise, start=now()))
 
     @contextlib.contextmanager
-    def _unnoticed(self):
-        """What befalls one node costs an election, and no more."""
-        with self._expect("no failure", "D7"), self._expect("quick", "D7", load="register", plain=1, transaction=1.5):
-            yield
+    def _unnoticed(self, **limits):
+        start = now()
+        yield
+        self.notes.setdefault("expect", []).extend(unnoticed(start, now(), **limits))
 
     def _cut_link(self, a, b):
         a.deaf_to([b])
@@ -63,6 +69,12 @@ class Nemesis:
         boxes = self.nodes + self.programs
         for box in boxes:
             box.deaf_to([other for other in boxes if (other in side) != (box in side)])
+
+    def _isolate(self, side):
+        """From the operator too."""
+        self._cut(side)
+        for box in side:
+            box.drop(*[f"ip saddr {ip}" for ip in ["10.77.0.254"] + [other.ip for other in self.nodes + self.programs if other not in side]])
 
     def _mend(self):
         for box in self.nodes + self.programs:
@@ -104,11 +116,17 @@ class Nemesis:
         before, wanted = node.received(), self.dice.uniform(1e6, 15e6)
         self._await(lambda: node.received() - before > wanted, 20)
 
-    def _copy_disk(self, node):
+    def _set_aside_a_copy(self, node):
+        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+
+    def _snapshot(self, node):
         node.pause()
         time.sleep(0.1)
-        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        self._set_aside_a_copy(node)
         node.resume()
+
+    def _copy_disk(self, node):
+        self._snapshot(node)
         self.rig.await_whole()
         self._hold(1, 3)
 
@@ -128,7 +146,7 @@ class Nemesis:
 
     def _bad_disk(self, mode):
         shard, (node, *_) = self._shard()
-        with self._beside("bulk", shard), self._unnoticed():
+        with self._beside("bulk", shard), self._unnoticed(transaction=1.5):
             node.disk(mode)
             time.sleep(8)
             with self._expect("serving", "D7", node=node.number, disk=mode):

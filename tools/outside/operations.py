@@ -287,7 +287,7 @@ class Operations(Nemesis):
         self._go_on_from_a_backup()
         self.rig.stop_everything()
         node = self.dice.choice(self.nodes)
-        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        self._set_aside_a_copy(node)
         self._restore()
         self.rig.kill(node)
         self._lose_disk(node)

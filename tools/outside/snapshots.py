@@ -27,9 +27,7 @@ class Snapshots(Nemesis):
     def salvaged_apart(self):
         """Two of a shard's nodes and a program are cut off, and the rest are salvaged without them. After the cut, their data is set aside."""
         _, nodes = self._shard()
-        self._cut(nodes[:2] + [self.programs[1]])
-        for node in nodes[:2]:
-            node.drop(*[f"ip saddr {ip}" for ip in ["10.77.0.254"] + [box.ip for box in self.nodes + self.programs if box not in nodes[:2] + [self.programs[1]]]])
+        self._isolate(nodes[:2] + [self.programs[1]])
         time.sleep(6)
         self._salvage(nodes[:2])
         time.sleep(5)
