@@ -15,6 +15,6 @@ But whatever was alive, or not yet collected, at each opening stays until the ou
 - *Give a shard the boundary before it serves.* That is sound, but needs a new log record and a new step in opening a shard, with a failover and a change of boundary possible in between. A mistake there frees a live object, where this bug only delays garbage.
 - *Open no shard during an outage.* But to add a node is what an operator does when an outage is filling the heap.
 
-**Tests.** `GarbageInAnOutageTest.andThoughANodeJoins`, which is expected to fail. The simulator's `OutageCheck` allows one more boundary for each shard that opens during the outage. That allowance should go when this is fixed.
+**Tests.** `GarbageInAnOutageTest.andThoughANodeJoins`, which is expected to fail. The simulator's `OutageCheck` makes no allowance for it, so a rare seed fails.
 
 **Cost.** None.

@@ -21,7 +21,6 @@ final class OutageCheck implements Cluster.CycleListener {
     private final Oracle oracle;
     private final FaultInjector.Absent absent;
     private final OpenReads reads;
-    private final int shardsAtFirst;
     private ReclamationCheck reclamation;
     private LongArrayList old = new LongArrayList();
     private long boundary;
@@ -42,7 +41,6 @@ final class OutageCheck implements Cluster.CycleListener {
         this.oracle = oracle;
         this.reads = reads;
         this.absent = absent;
-        this.shardsAtFirst = cluster.openShards().length;
         this.reclamation = new ReclamationCheck(world, oracle, "partial");
     }
 
@@ -57,8 +55,7 @@ final class OutageCheck implements Cluster.CycleListener {
         if (cycle.boundary().id() == cycle.cycle()) return;
         if (cycle.boundary().id() != boundary) {
             boundary = cycle.boundary().id();
-            // A shard that opens has no boundary, and so breaks one: journal/bugs/new-shard-ages-garbage.md.
-            if (++boundaries > MAX_BOUNDARIES + cluster.openShards().length - shardsAtFirst)
+            if (++boundaries > MAX_BOUNDARIES)
                 world.fail("boundaries keep breaking in a clean outage", cluster.describe());
             reclamation = new ReclamationCheck(world, oracle, "partial");
             old = shadows.objects();

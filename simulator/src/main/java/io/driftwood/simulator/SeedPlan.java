@@ -39,9 +39,6 @@ record SeedPlan(
     private static final List<List<Grouping>> GROUPINGS =
             List.of(List.of(Grouping.MEASURED), List.of(Grouping.ALWAYS), List.of(Grouping.MEASURED, Grouping.ALWAYS));
 
-    /** At most. A remote queue that can't hold a second of those may overflow in every cycle, and so end none (G7). */
-    private static final int RELINKS_PER_SECOND = 200;
-
     /** @param allowed a choice of a few kinds is taken whole, and of many is thinned out */
     static SeedPlan draw(SeededRandom random, Set<FaultKind> allowed) {
         Set<FaultKind> faults = EnumSet.noneOf(FaultKind.class);
@@ -106,7 +103,7 @@ record SeedPlan(
     }
 
     private SeedPlan withRelinking(SeededRandom random) {
-        Tuning slow = tuning.withMemory(1 << 28).withCrawlingTraces(random, RELINKS_PER_SECOND);
+        Tuning slow = tuning.withMemory(1 << 28).withCrawlingTraces(random);
         return new SeedPlan(
                 nodes, Math.min(latencyNs, MS), 6000 * MS, false, faults, slow, mix, groupings, true, loops);
     }

@@ -30,7 +30,6 @@ public final class Machine {
     private final SeededRandom random;
     private Tuning tuning;
     private SimulatedDisk disk;
-    private long maxDiskNs = Long.MAX_VALUE;
     private @Nullable SimulatedProcess process;
     private @Nullable ServerNode node;
     /** The checks that follow each turn of any of the running node's loops. */
@@ -176,13 +175,8 @@ public final class Machine {
     /** Multiplies the usual times of turns and of the disk. */
     public void slowDown(int turns, int diskOperations) {
         if (process != null) process.turnNs(turns * tuning.turnNs());
-        long diskNs = diskOperations * Math.min(tuning.diskNs(), maxDiskNs);
+        long diskNs = diskOperations * tuning.diskNs();
         disk.setLatencyNs(diskNs / 4, diskNs);
-    }
-
-    /** From its next start, its disk reads at least so fast, though a page at a time. */
-    public void quickenDisk(long bytesPerSecond) {
-        maxDiskNs = tuning.storage().pageBytes() * World.SECOND / bytesPerSecond;
     }
 
     public SimulatedDisk disk() {

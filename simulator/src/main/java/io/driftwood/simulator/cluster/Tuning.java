@@ -46,13 +46,13 @@ public record Tuning(
 
     /** With cycles that wait this long for the silent, as those of a very large cluster do. */
     public Tuning withPatience(long absentNs) {
-        var patient = collectorWith(collector.sliceWork(), absentNs, collector.idleCycleNs(), 0);
+        var patient = collectorWith(collector.sliceWork(), absentNs, collector.idleCycleNs());
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, patient, replication, storage, budgetBytes);
     }
 
     /** With one object marked in a turn, and turns of up to so long, so that a small shard takes as long as a real one. */
     public Tuning withSlowMarks(long longTurnNs) {
-        var slow = collectorWith(1, collector.absentNs(), collector.idleCycleNs(), 0);
+        var slow = collectorWith(1, collector.absentNs(), collector.idleCycleNs());
         return new Tuning(memoryLimitBytes, longTurnNs, diskNs, directory, slow, replication, storage, budgetBytes);
     }
 
@@ -95,9 +95,8 @@ public record Tuning(
     }
 
     /** Slices so small, and cycles so close together, that local traces, marks, sweeps and checkpoints all overlap. */
-    public Tuning withCrawlingTraces(SeededRandom random, int minRemoteSatb) {
-        var crawling =
-                collectorWith(random.oneOf(1, 2), collector.absentNs(), random.oneOf(50, 100) * MS, minRemoteSatb);
+    public Tuning withCrawlingTraces(SeededRandom random) {
+        var crawling = collectorWith(random.oneOf(1, 2), collector.absentNs(), random.oneOf(50, 100) * MS);
         return new Tuning(
                 memoryLimitBytes,
                 random.oneOf(100, 300) * US,
@@ -109,7 +108,7 @@ public record Tuning(
                 budgetBytes);
     }
 
-    private CollectorSettings collectorWith(int sliceWork, long absentNs, long idleCycleNs, int minRemoteSatb) {
+    private CollectorSettings collectorWith(int sliceWork, long absentNs, long idleCycleNs) {
         return new CollectorSettings(
                 sliceWork,
                 collector.resendNs(),
@@ -117,7 +116,7 @@ public record Tuning(
                 idleCycleNs,
                 collector.garbagePercent(),
                 collector.minGarbage(),
-                Math.max(minRemoteSatb, collector.maxRemoteSatb()),
+                collector.maxRemoteSatb(),
                 collector.filterSize(),
                 collector.directShards(),
                 collector.deepHops(),

@@ -25,9 +25,6 @@ public final class DiskScenes {
     private static final long PATIENCE_NS = 40 * SECOND;
     private static final long REPLACEMENT_NS = 10 * SECOND;
 
-    /** The smallest pages on the slowest disk are read no faster than the load writes, so long logs might never be replayed. */
-    private static final long MIN_REPLAY_BYTES_PER_SECOND = 1_000_000;
-
     private final World world;
     private final SeededRandom random;
     private final Cluster cluster;
@@ -116,7 +113,6 @@ public final class DiskScenes {
         }
         if (random.chance(25)) loseAnEndRecord(machines.getLast());
         cluster.machines().forEach(machine -> machine.crash(true));
-        cluster.machines().forEach(machine -> machine.quickenDisk(MIN_REPLAY_BYTES_PER_SECOND));
         return true;
     }
 

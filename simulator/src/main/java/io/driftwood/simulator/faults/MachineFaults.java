@@ -195,8 +195,6 @@ final class MachineFaults {
                         other != victim && cluster.seeds().contains(other.host().address()));
         if (!isReplacedInTime || isLastSeed || stopping > 0 || added >= MAX_ADDED || !mayLoseDisk(victim)) return false;
         if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return false;
-        // A member that is paused still says that it is caught up. Losing another is last-of-directory-needs-salvage.
-        if (cluster.map().groups().anyMatch(group -> group.suspended().length > 0)) return false;
         world.log("FAULT: " + victim + " is gone for good");
         victim.destroy();
         awaitsReplacement = true;
