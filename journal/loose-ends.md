@@ -26,7 +26,7 @@ A seed gives another run once any schedule changes, so replay it at the commit t
 ## Since the new data path
 
 - **Seed 1336, at `ba1ecb13`,** runs out of events. Its barrier's queue holds only 10 references, and 71 cycles are given up for 7 that end. Whether credit has weakened the holding back of writers (G9) is not traced. Such a queue overflows long before G9 acts, which takes a frame of 4,096 cuts. Production's holds two million, so that takes eight of the widest objects at once, or a silent shard. This is from reading.
-  - **Not traced.** Seed 7005571 had the same queue, and was [no bug](reviewing-the-checks.md#checks-that-this-review-changed).
+  - **Not traced.** Seed 7005571 had the same queue, and [still fails](reviewing-the-checks.md#four-changes-that-were-undone). Seed 1336 passes on the product of `88672518`.
 - **The new commit, at `a554449e`,** wrote 18% more to the disk and raised p99.9 from between 9 and 20 ms to between 20 and 24, at 100,000 replans a second. Neither is explained.
   - **Not traced.**
 - **The only run of `bench --planner-loops` on crowded cores collapsed** after an overload. The planner's heap has been made larger since.
@@ -88,7 +88,7 @@ The search for an order now begins again with other preferences when it is stuck
 With those changes applied to `c0f53b60`, 7013555, 7008622, 7002670 and 7003115 pass. Two still failed. The search gave up on 7013790. To shuffle every call, or only answered ones, failed on 7013555 too.
 In 7015456 the damage is mended, but by then the logs are so long that they are still being replayed 40 s after the power cut.
 
-**All nine are now fixed.** [The review](reviewing-the-checks.md#checks-that-this-review-changed) has 7013790, 7005571 and 7015456. The last was not only the check's fault: it also showed [hand-over-waits-for-replay](bugs/hand-over-waits-for-replay.md).
+**Of the nine, 7005571 still fails.** [The review](reviewing-the-checks.md) has 7013790, 7005571 and 7015456. The last was not only the check's fault: it also showed [hand-over-waits-for-replay](bugs/hand-over-waits-for-replay.md).
 
 **`RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal` failed once, at `0bf8e7ae`,** with "waited in vain for the disk to hang". It had passed on the same code at `5cf348f0`. **Probably no bug:** the test seems to have been at fault, and is mended.
 The scrubber opens the test's pipe too. A write that meets it fails, its retry hangs, and the status then names the failure in place of the stall that the test waited for.
@@ -134,8 +134,8 @@ An independent check saw both steps on real nodes, though never the failure itse
 
 ## Four of 13,000 seeds from 9000000
 
-[The review](reviewing-the-checks.md#checks-that-this-review-changed) has 9000425, 9000512 and 9004130.
+[The review](reviewing-the-checks.md) has 9000425, 9004130 and 9000512, which still fails.
 
 - **Seed 9008074, at `c010c704`:** "a node has no room to checkpoint and trim", which S9 forbids. After a salvage, one node installed 27 copies and recovered 9 groups at once, on a disk of 256 KiB that its logs shared.
   One log had 61,600 bytes of that. It grew from 11 to 35 KB in 40 ms, by 6 KB of it after its room was gone, and a write was then refused. The run ends there, so whether the node would have got going again is not known.
-  - **Not fixed, and only partly traced.** It is probably a fault of the product. Which records went past the limit is not known. The suspects are those that no check of room holds back, such as a recovery's. No test shows it.
+  - **Open, and only partly traced:** [log-overruns-its-share](bugs/log-overruns-its-share.md). It is probably a fault of the product. Which records went past the limit is not known. The suspects are those that no check of room holds back, such as a recovery's. No test shows it.

@@ -35,10 +35,17 @@ These have had no second reading.
 
 - **The search for an order** gave up on seed 7013790, and on the new seed 9000425. Its restarts shuffled the last writers, and hoped. `BackjumpingSearch` runs each call as late as it may, and from a dead end jumps back to the calls that wrote the cells at fault.
   It explains both. It can only find an order, so the full search of `c0f53b60` still gives every verdict against the product. Fifteen bugs that are planted in collections were run again, and all were caught, twelve of them by the search.
-- **A relinking seed's remote queue** holds at least 200 references, which is a second of that load. With 10, seed 7005571 gave up every cycle, as G7 says it must. It passes with 255, which was the figure tried. Other seeds still draw 10.
-- **A clean outage** may have one more boundary for each shard that opens in it. That excuses an open bug, [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md), which has a test of its own.
-- **No node goes for good while another is suspended.** The storm meant to wait for a whole cluster, but believed a paused node that said it was caught up. Seed 9004130 so met [last-of-directory-needs-salvage](bugs/last-of-directory-needs-salvage.md), which has a test too.
-- **The slowest disks are made quicker** after the scene of unseen damage, for the reason below.
+
+## Four changes that were undone
+
+A second reader judged each of these looser than what it replaced, and `6b91cd61` put all four back. On the product of `88672518`, `SimulationTest`'s 1,000 seeds then pass.
+
+| what had been eased | its seeds, with that undone |
+|---|---|
+| A clean outage could have one more boundary for each new shard | 285 passes in its run of objects. Others may still meet [new-shard-ages-garbage](bugs/new-shard-ages-garbage.md), which has a test |
+| No node went for good while any group had a member suspended | 9004130 passes, though [last-of-directory-needs-salvage](bugs/last-of-directory-needs-salvage.md), which it once met, is open and has a test |
+| The slowest disks were made quicker after unseen damage | 7015456 passes. **9000512 fails:** "damage under a running node is not mended". That is before the power cut, where the disks used to be made quicker. Members have their whole logs, and up to 42,000 entries still to apply. No test shows it |
+| A relinking seed's remote queue held 200 references, and not 10 | **7005571 fails:** "cycles do not complete under load". An earlier trace found that the queue overflows in every cycle, which G7 then gives up. Guarantee 4 allows that, so the check may be wrong, but it was not replaced. No test shows it |
 
 ## Slow replays
 
@@ -52,7 +59,7 @@ That is about 200 KB a second, for all of a node's groups. Production reads 256 
 | Mending [hand-over-waits-for-replay](bugs/hand-over-waits-for-replay.md), which those traces showed | repaired after 19 s, and failed in the next scene |
 | That, with no excuse, and disks that read at least 1 MB a second from the power cut on | **passes,** and so does 7015456 |
 
-So the limit is still 40 s, and the excuse was deleted. A node whose disk reads no faster than its log grows can't catch up under load, and this scene no longer asks it to.
+So the limit is still 40 s, and the excuse was deleted. A node whose disk reads no faster than its log grows can't catch up under load, but the quicker disks were [undone](#four-changes-that-were-undone) too.
 
 ## Planted bugs
 
