@@ -12,6 +12,7 @@ import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.server.disk.TitledFile;
 import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -79,9 +81,14 @@ public record BackupFiles(Path directory) {
         for (ShardFile file : manifest.shards()) DurableFiles.sync(pathOf(file));
         TitledFile.write(
                 directory.resolve(MANIFEST),
-                TITLE + FileFormat.VERSION,
+                TITLE + formatOf(manifest.map().protocol()),
                 out -> manifest.write(out.i64(System.currentTimeMillis())));
         Files.delete(directory.resolve(UNFINISHED));
+    }
+
+    /** A manifest's layout depends on the protocol, and the title is all that the release of protocol 9 checks. */
+    private static String formatOf(int protocol) {
+        return FileFormat.VERSION + (protocol > VersionRange.FIRST ? " with protocol " + protocol : "");
     }
 
     public Contents read() throws IOException {
@@ -91,9 +98,11 @@ public record BackupFiles(Path directory) {
                     "the backup is partial: " + directory + " has no `" + MANIFEST + "`, which is written last");
         TitledFile file = TitledFile.read(path);
         if (!file.title().startsWith(TITLE)) throw new IllegalArgumentException(path + " is damaged");
-        if (!file.title().equals(TITLE + FileFormat.VERSION))
-            throw new IllegalArgumentException("this backup is in format "
-                    + file.title().substring(TITLE.length()) + ", and this release reads " + FileFormat.VERSION);
+        String format = file.title().substring(TITLE.length());
+        int newest = VersionRange.SPOKEN.newest();
+        if (IntStream.rangeClosed(VersionRange.FIRST, newest).noneMatch(protocol -> format.equals(formatOf(protocol))))
+            throw new IllegalArgumentException("this backup is in format " + format + ", and this release reads "
+                    + FileFormat.VERSION + " with protocols up to " + newest);
         return new Contents(
                 Instant.ofEpochMilli(file.body().i64()).truncatedTo(ChronoUnit.SECONDS), Manifest.read(file.body()));
     }

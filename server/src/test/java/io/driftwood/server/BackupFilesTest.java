@@ -1,9 +1,11 @@
 package io.driftwood.server;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.backup.Manifest;
+import io.driftwood.server.disk.TitledFile;
 import io.driftwood.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +14,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFilesTest {
+    @Test
+    void onlyABackupOfProtocol9HasTheTitleThatItsReleaseAccepts(@TempDir Path folder) throws IOException {
+        for (int protocol : List.of(9, 10)) {
+            var files = new BackupFiles(folder.resolve("of-" + protocol));
+            files.create();
+            files.finish(new Manifest("freight", ClusterMap.EMPTY.withProtocol(protocol), List.of()));
+            String title =
+                    TitledFile.read(files.directory().resolve("manifest")).title();
+            assertEquals(protocol == 9, title.equals("A backup in Driftwood's format 8"), title);
+            assertEquals(protocol, files.read().manifest().map().protocol());
+        }
+    }
+
     @Test
     void aFolderIsOneBackupsFromItsBeginning(@TempDir Path folder) throws IOException {
         var first = new BackupFiles(folder);
