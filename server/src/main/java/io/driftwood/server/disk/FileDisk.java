@@ -88,9 +88,16 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** R1: a killed process leaves writes that can be read but that a power cut would still take back. */
     private void syncAll() throws IOException {
+        patiently(directory, () -> FreshCopies.removeDraft(directory));
         for (String file : list()) {
-            OwnerOnly.restrict(directory.resolve(file));
-            sync(directory.resolve(file));
+            Path path = directory.resolve(file);
+            OwnerOnly.restrict(path);
+            sync(path);
+            // A direct read sees only what the device has.
+            if (direct || !FreshCopies.isNeededOf(file)) continue;
+            if (!patiently(path, () -> FreshCopies.replace(directory, file)))
+                LOG.warn(
+                        "There is no room to write {} again. If its last sync failed, a power cut may damage it", path);
         }
         sync(directory);
     }

@@ -73,6 +73,25 @@ class FileDiskTest implements Loop {
         opening.get().close();
     }
 
+    /** Links keep hold of the blocks that the last process wrote. Any of them may have been in the page cache alone. */
+    @Test
+    void aStartThroughThePageCacheReliesOnNoBlockWhoseSyncMayHaveFailed(@TempDir Path parent) throws IOException {
+        Path directory = Files.createDirectory(parent.resolve("data"));
+        List<String> files = List.of("log-1", "record-end-0", "record-head.0");
+        byte[] bytes = new byte[100_000];
+        random.nextBytes(bytes);
+        for (String file : files) Files.createLink(parent.resolve(file), Files.write(directory.resolve(file), bytes));
+        Files.write(directory.resolve("fresh-copy"), new byte[] {1});
+        try (FileDisk disk = FileDisk.open(directory, tasks::add, false)) {
+            assertEquals(files, disk.list());
+            for (String file : files) {
+                assertArrayEquals(bytes, Files.readAllBytes(parent.resolve(file)));
+                Files.write(parent.resolve(file), new byte[bytes.length]);
+                assertArrayEquals(bytes, Files.readAllBytes(directory.resolve(file)), file);
+            }
+        }
+    }
+
     private void writeRecord(Path directory, String name) throws InterruptedException {
         try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
             Storage storage = Storage.open(disk, this, StorageSettings.SMALL);
