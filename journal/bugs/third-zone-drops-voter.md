@@ -8,6 +8,6 @@
 
 **Cause.** `Suspensions.crowdingADomain` sees three voters, of which the leaving one shares a zone with another. That is just what it sees after two overlapping moves.
 
-**What is left to try.** Remember whether the sharing is older than the move. The rule was kept meanwhile, since without it one zone can confirm writes alone, which is worse.
+**What is left to try.** A leader that knows the sites judges each change and not its result, so it leaves old sharing alone. [That attempt](two-moves-one-host.md) passed this test, but is unfinished. The rule was kept meanwhile, since without it one zone can confirm writes alone, which is worse.
 
 **Test.** `HostsTest.aShardKeepsThreeVotersWhileItSpreadsToAThirdZone` is expected to fail.

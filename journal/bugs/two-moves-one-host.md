@@ -18,7 +18,20 @@ To [keep a leaving voter](restart-in-a-move-beside-zone.md) beside a silent one 
 |---|---|
 | suspend C before D votes | It would shorten that to a tick. But if E or B votes first, the leader drops a good copy for nothing. Not built. |
 | suspend D until E votes | It closes the gap if there is an E, but throws away D's partial copy, and a drain then waits for a repair that may be stuck. Not built. |
-| tell the leader which nodes share a host, and let it commit nothing on one host alone | Left to try. It is the only idea that covers every case, since no single change leads from A and C to A and D. |
+| tell the leader which nodes share a host, and let it commit nothing on one host alone | It covers every case, but can't tell new sharing from old. A shard that is spreading from zones a, a and b would stop whenever b did. Not built. |
+| tell the leader, and let it order its changes by that | Built, but not finished or merged. It is what is left to try. |
+
+**The attempt.** A change *crowds* a domain if it gives it a majority that includes a leaving voter, where neither the present voters nor the placement give it one.
+The leader held D back as a learner until a member elsewhere voted, and removed C before B. That only orders ordinary changes, and alters no format.
+With `Suspensions.crowdingADomain` deleted, all of `HostsTest` passed, with this bug's test and that of [third-zone-drops-voter](third-zone-drops-voter.md). So did `ZoneOutageTest` and `LeavingVoterTest`.
+
+The wrong guess was that only a leader promotes. A recovery does too (`RecoveryDecision.successor`): a learner that has the best log, or one that can stand in for a silent voter of two.
+With A paused, C and D went on alone, with no operator. To hold D back keeps that chance open for the whole of E's copy.
+Random overlapping moves among kills, stops and cuts gave a host a majority in 46 seeds of 1,000.
+
+A second version had such a recovery remove C before it logged any command, or else wait for an operator. That left 2 seeds of 600, which were not traced.
+And when C died while D was held back, the shard had no leader 6 s later, for a reason that was not found. Today D votes by then, and the shard goes on.
+It changes recoveries, and had run neither in the simulator nor on real processes, so it was left out. A whole fix probably needs the configuration to record that its crowding is new, so that any later leader can undo it.
 
 **Tests.** `HostsTest.aMoveWithinAHostLeavesItNoMajorityWhileAThirdMemberIsBeingReplaced` and the test after it fail without the fix. `norIfItEndsAfterwards` is expected to fail.
 
