@@ -413,6 +413,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [export-fails-on-dates](export-fails-on-dates.md) | one date ended `export` | fixed |
 | [failed-directory-sync-believed](failed-directory-sync-believed.md) | a repeated sync of the directory was believed, and a power cut took a log's file | fixed |
 | [failed-directory-writeback-unseen](failed-directory-writeback-unseen.md) | the kernel's own failure to write a new file's name went unseen | fixed |
+| [failed-sync-then-restart](failed-sync-then-restart.md) | a batch whose sync had failed counted as durable after a restart | fixed |
 | [false-cycle-hides-reports](false-cycle-hides-reports.md) | one mark of a cycle that had not begun made `why` overlook every program | fixed |
 | [false-recalls-block-deletes](false-recalls-block-deletes.md) | after a program had lied, no named collection could be deleted | fixed |
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | fixed |
@@ -452,11 +453,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [listener-silences-others](listener-silences-others.md) | a listener bean that threw removed the metric of calls | fixed |
 | [live-seed-refused](live-seed-refused.md) | a program was refused once two of its three seeds had been forgotten | fixed |
 | [load-outlasts-deadline](load-outlasts-deadline.md) | a load in an outage was refused only after ten deadlines | fixed |
+| [log-overruns-its-share](log-overruns-its-share.md) | after a salvage, one of a node's logs outgrows its share of the disk | open |
 | [logged-unreadables-fill-channel](logged-unreadables-fill-channel.md) | messages that were set aside kept a channel full | fixed |
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
 | [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
-| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | open |
+| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | fixed |
 | [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
 | [lookalikes-skip-checks](lookalikes-skip-checks.md) | an index's checks passed over values with lookalikes, so searches missed them | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
@@ -478,6 +480,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [no-pledge-with-long-election](no-pledge-with-long-election.md) | a stop ended before its pledges were due | fixed |
 | [no-rejoin-after-oom-at-linking](no-rejoin-after-oom-at-linking.md) | a client never joined again once a lambda had failed to link | fixed |
 | [no-rejoin-after-thread-shortage](no-rejoin-after-thread-shortage.md) | a client that expired while no thread could be started never joined again | fixed |
+| [old-restore-reads-no-shards](old-restore-reads-no-shards.md) | the last release "restored" a backup of protocol 10, with no shards | fixed |
 | [older-float-declares-second](older-float-declares-second.md) | an older program with a float can't start where a double was declared first | **open** |
 | [older-release-declares-second](older-release-declares-second.md) | an older program could not start on a heap where a newer one had declared first | fixed |
 | [older-update-hides-entry](older-update-hides-entry.md) | the oldest program's write hid an entry from a version in between | fixed |
@@ -541,10 +544,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
 | [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
+| [slow-disk-stays-damaged](slow-disk-stays-damaged.md) | damage is not mended in time on a disk that is far behind its load | open |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | open |
 | [slow-taken-for-overload](slow-taken-for-overload.md) | calls are refused as an overload when a network or a disk has only become slow | fixed |
+| [small-queue-stops-cycles](small-queue-stops-cycles.md) | cycles keep being given up if the barrier's queue is tiny | open |
 | [small-shard-fills-a-node](small-shard-fills-a-node.md) | a shard that is sent as entries can fill a node that is nearly out of disk | fixed |
 | [sound-links-called-down](sound-links-called-down.md) | relay groups fell apart in a large cluster, and `status` called sound links down | fixed |
 | [sparse-words-not-counted](sparse-words-not-counted.md) | scattered small objects took memory that no limit counted | fixed |
@@ -609,5 +614,5 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [write-lands-after-failed-loop-and-close](write-lands-after-failed-loop-and-close.md) | a write of a failed loop could land after `close` had returned | fixed |
 | [written-float-gets-others-digits](written-float-gets-others-digits.md) | a number that an older program wrote was given another key's digits | fixed |
 | [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
-| [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) | a node with no zone relieves nobody in a zoned cluster on one host | open |
+| [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) | a node with no zone relieves nobody in a zoned cluster on one host | fixed |
 | [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |

@@ -10,6 +10,6 @@
 
 **Fix.** None was tried.
 
-**Test.** None. `./driftwood simulate --seed 9008074` shows it at `c010c704`.
+**Test.** `FailingSeedsTest.aSalvagedNodeKeepsRoomToCheckpoint` is expected to fail.
 
 **Cost.** None.

@@ -1,0 +1,11 @@
+# small-queue-stops-cycles: cycles keep being given up if the barrier's queue is tiny
+
+**Status.** Open.
+
+**Found by** the simulator, in seed 7005571: "cycles do not complete under load". It has not been seen on real processes.
+
+**Cause.** The seed's queue holds 10 references, where production's holds two million. An earlier trace blamed its overflows, each of which gives a cycle up.
+
+**Fix.** None was tried in the product. The scene was once eased so that the seed passed. A second reader judged that looser, and it is [restored](../reviewing-the-checks.md).
+
+**Test.** `FailingSeedsTest.cyclesEndThoughTheBarriersQueueIsSmall` is expected to fail.

@@ -1,0 +1,37 @@
+package io.driftwood.simulator;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.testing.KnownBug;
+import io.driftwood.testing.Slow;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that only a seed shows. A change of schedule can make one pass with no fix: find it another seed then. */
+@Slow
+class FailingSeedsTest {
+    @Test
+    @KnownBug("log-overruns-its-share")
+    void aSalvagedNodeKeepsRoomToCheckpoint() throws InterruptedException {
+        assertPasses(9008074);
+    }
+
+    @Test
+    @KnownBug("slow-disk-stays-damaged")
+    void damageIsMendedOnADiskThatIsFarBehind() throws InterruptedException {
+        assertPasses(9000512);
+    }
+
+    @Test
+    @KnownBug("small-queue-stops-cycles")
+    void cyclesEndThoughTheBarriersQueueIsSmall() throws InterruptedException {
+        assertPasses(7005571);
+    }
+
+    private static void assertPasses(int seed) throws InterruptedException {
+        var runner = new SeedRunner(Set.of(Subject.OBJECTS), EnumSet.allOf(FaultKind.class), System.out);
+        assertTrue(runner.explore(seed, 1, 1, 1));
+    }
+}
