@@ -6,6 +6,8 @@ from nemesis import LEASE
 # A shard's clock counts whole milliseconds.
 TICK = 2000
 CAPACITY_OF_CHANNEL_0 = 2
+# Mail.PRIVATE, which numbers many channels that are in use at once.
+PRIVATE = 4
 
 
 class Channels:
@@ -47,6 +49,7 @@ class Channels:
                 takes[c["from"]].append((c, send))
         self.count("G10 D3 D21", len(taken))
         for channel, its in takes.items():
+            if channel == PRIVATE: continue
             firsts = [(take, send) for take, send in its if not take.get("repeat")]
             self.order_of_sends(its if channel < 3 else firsts)
             self.empty_receives(firsts, [c for c in mail[channel] if "from" in c and c["outcome"] == "done" and "got" not in c])

@@ -223,6 +223,12 @@ class Messages(Case):
         self.passes(send(1, 0, 3), receive(2, 2), receive(3, 5, got=1))
         self.breaks("G2", "found nothing", send(1, 0, 1), receive(2, 2), receive(3, 5, got=1))
 
+    def test_private_channels_are_not_one_queue(self):
+        sends = send(1, 0, 1, channel=4), send(2, 2, 3, channel=4)
+        self.passes(*sends, receive(3, 10, 4, got=2), receive(4, 12, 4, got=1))
+        self.passes(*sends, receive(3, 10, 4), receive(4, 12, 4, got=1))
+        self.breaks("G10", "came twice", *sends, receive(3, 10, 4, got=1), receive(4, 12, 4, got=1))
+
     def test_a_channel_keeps_to_its_capacity(self):
         rest = send(1, 0, 1), send(2, 2, 3), receive(4, 10, got=1), receive(5, 12, got=2), receive(6, 14, got=3)
         self.passes(send(3, 4, 11), *rest)
