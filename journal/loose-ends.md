@@ -139,3 +139,20 @@ An independent check saw both steps on real nodes, though never the failure itse
 - **Seed 9008074, at `c010c704`:** "a node has no room to checkpoint and trim", which S9 forbids. After a salvage, one node installed 27 copies and recovered 9 groups at once, on a disk of 256 KiB that its logs shared.
   One log had 61,600 bytes of that. It grew from 11 to 35 KB in 40 ms, by 6 KB of it after its room was gone, and a write was then refused. The run ends there, so whether the node would have got going again is not known.
   - **Open, and only partly traced:** [log-overruns-its-share](bugs/log-overruns-its-share.md). It is probably a fault of the product. Which records went past the limit is not known. The suspects are those that no check of room holds back, such as a recovery's. No test shows it.
+
+## Torture's seed 110001, and the seeds from 11000000
+
+An independent check traced these in a few minutes, and changed no code or check. None reports a loss or a wrong answer, but a seed ends at its first violation, so its later checks did not run.
+
+- **Torture at `e5498573`, with six nodes on six crowded cores, broke promise 7 twice.** With a node paused, a migration waited 2,105 ms, and a transaction was refused after 2,243 ms. No other check failed on its 398,095 operations.
+  In the calm before the pause, 47 of 59 migrations took over a second (up to 2,249 ms), and transactions took up to 2,395 ms. The paused node's shard had a new leader after 0.54 s. The check excuses a host's stalls, but not a cluster that is saturated.
+  - **Probably the load,** since the waits were as long with no fault. It was not repeated on quiet cores.
+  - **It was not the half hour that was asked for.** Without `--keep-going`, torture ends at the first round that fails. That was after 2.7 minutes and two faults: a pause, and `large-writes`, whose writes did not get through, but which kills and restarts a node. The run says nothing of the other faults.
+- **Seeds 11002602 and 11003636, at `e5498573`:** "the cluster does not repair itself". One of the directory's three members was dropped after `grace`, for a failing disk or a cut, and a second was then lost for good. The last member waits for it.
+  - **Open:** [last-of-directory-needs-salvage](bugs/last-of-directory-needs-salvage.md).
+- **Seed 11000836, at `e5498573`:** the same message. Only shard 5 is unrepaired, in the middle of a move. Its learner and one follower are some 470 entries behind a log of 7,072, and its leader has 434 to apply. The disk takes up to 4 ms, with pages of 512 bytes and a cache of 1 KiB.
+  - **Probably a [slow replay](reviewing-the-checks.md#slow-replays),** like 9000512, which has those settings. It was not tried with a quicker disk.
+- **Seed 11005466, at `e5498573`:** "in a founding, a shard is not settled". After a salvage, shard 8 had a prepared transaction, a delivery or a move left over. Its leader had handed over during `SETTLE`.
+  - **Not settled.** A late inquiry can add a harmless abort to a settled shard's outbox, which the check would count. That was not shown here.
+- **Seed 11008981, at `a1b02f1a` and `e5498573`:** "cycles stop for a program that can't reach a shard". A program could not send to the coordinator's node. Only two full cycles ended in the next 40 s, after 3.5 and 29.8 s, and the program was called silent at least once, though it kept its lease.
+  - **Not settled.** It is a relinking seed with a remote queue of 10, like 7005571, whose queue overflows in every cycle. No overflow was shown here, so a new breach of N6 is not ruled out.
