@@ -407,6 +407,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [embedded-test-under-parent-context](embedded-test-under-parent-context.md) | a parent context's bean sent a Spring test to the real cluster | fixed |
 | [endless-grace-overflows](endless-grace-overflows.md) | with a `grace` of decades, a mass silence made nodes dead at once | fixed |
 | [endless-lease-overflows](endless-lease-overflows.md) | an endless lease threw `ArithmeticException` | fixed |
+| [equal-records-hide-entry](equal-records-hide-entry.md) | if a lambda compares nested records that have gained a component, searches can miss entries, and neither version can open the map again | fixed |
 | [example-inbox-dies](example-inbox-dies.md) | two large scans killed the example's worker for good | fixed |
 | [example-never-retries-scan](example-never-retries-scan.md) | the example set aside a repeated scan without trying it | fixed |
 | [export-drops-scale](export-drops-scale.md) | `export` wrote 100.00 as 1E+2 | fixed |
@@ -458,10 +459,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
 | [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
-| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | fixed |
+| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | open |
 | [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
 | [lookalikes-skip-checks](lookalikes-skip-checks.md) | an index's checks passed over values with lookalikes, so searches missed them | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
+| [lost-middle-page-for-good](lost-middle-page-for-good.md) | the elements of a list's lost middle page can't be overwritten, and a scan throws there | fixed |
+| [lost-next-page-stops-batches](lost-next-page-stops-batches.md) | if a salvage loses an empty page past a list's end, transactions that append across it throw `LostException` | fixed |
 | [lost-page-stops-list](lost-page-stops-list.md) | after a salvage had lost a list's last page, nothing could be added to it | fixed |
 | [made-up-value-fails-put](made-up-value-fails-put.md) | `put` threw a constructor's `AssertionError` for a value that the program never made | fixed |
 | [many-blocked-callbacks](many-blocked-callbacks.md) | over 2,048 blocked callbacks hold up the calls that are answered among them | **open** |
@@ -498,6 +501,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [probe-ends-node-without-threads](probe-ends-node-without-threads.md) | a health check ended a node that could start no thread | fixed |
 | [queue-kept-in-outage](queue-kept-in-outage.md) | a linked queue grows without bound during an outage | **open** |
 | [queue-outgrows-its-limit](queue-outgrows-its-limit.md) | a program ran out of memory before its queue's limit refused it | fixed |
+| [quoted-seeds-dropped](quoted-seeds-dropped.md) | if quoted seeds are separated by semicolons, all but the first are silently dropped | fixed |
 | [range-bound-widens](range-bound-widens.md) | a second upper bound widened a range | fixed |
 | [read-records-fill-java-heap](read-records-fill-java-heap.md) | remembering the records that were read doubled a program's memory | fixed |
 | [rebuild-stuck-beside-enough-room](rebuild-stuck-beside-enough-room.md) | a refused replica was not moved to a node that had just enough disk | fixed |
@@ -526,6 +530,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [retired-component-dropped](retired-component-dropped.md) | setting a list took a retired component from its unchanged elements | fixed |
 | [reused-key-array](reused-key-array.md) | a key was encoded after its call had returned | fixed |
 | [rounded-keys-stop-open](rounded-keys-stop-open.md) | a program whose floats gave an entry other keys could not open the map | fixed |
+| [rounded-value-fails-write](rounded-value-fails-write.md) | with a widened `float` and a lambda's index, a constructor that checks a range can fail a valid `put` or `remove` | fixed |
 | [safe-to-stop-after-restart](safe-to-stop-after-restart.md) | safe-to-stop forgot a cut link when a follower restarted | fixed |
 | [safe-to-stop-beside-cut-link](safe-to-stop-beside-cut-link.md) | safe-to-stop passed for a leader whose followers could not hear each other | fixed |
 | [salvage-drops-third-copy](salvage-drops-third-copy.md) | a salvage during a move deleted a sound copy before it was replaced | fixed |
@@ -533,10 +538,12 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [salvage-loses-migrated](salvage-loses-migrated.md) | a salvage lost an object with its birthplace, though its copy had survived | fixed |
 | [salvage-loses-unproven-migrant](salvage-loses-unproven-migrant.md) | a salvage can still lose a migrated object with its birthplace | **open** |
 | [salvage-overlooks-unnamed-index](salvage-overlooks-unnamed-index.md) | a salvage's report overlooks the damaged index of a map with no name | fixed |
+| [salvaged-list-grows](salvaged-list-grows.md) | after a salvage, a list's `size` can be larger than it ever was | fixed |
 | [searches-refused-beside-dead-shard](searches-refused-beside-dead-shard.md) | a map that was opened in an outage answered no search | fixed |
 | [second-plan-splits-cluster](second-plan-splits-cluster.md) | apply succeeded on a directory that had another plan | fixed |
 | [second-salvage-loses-slot-sharer](second-salvage-loses-slot-sharer.md) | of two live ids in one slot, a second salvage kept only the later | fixed |
 | [second-salvage-loses-written-migrant](second-salvage-loses-written-migrant.md) | an object that had survived one salvage in mid-move was lost by the next | fixed |
+| [seen-message-refuses-commit](seen-message-refuses-commit.md) | a transaction that hands `receiveAsync` to another future, and uses only `isPresent()` or `attempt()`, fails, and the message goes back | fixed |
 | [setting-decides-replicated-state](setting-decides-replicated-state.md) | members could differ by a setting, or by an error's words | fixed |
 | [shared-slot-keeps-garbage](shared-slot-keeps-garbage.md) | two objects that a salvage has left in one slot keep each other alive | open |
 | [short-blocks-escape-watchdog](short-blocks-escape-watchdog.md) | callbacks of 250 ms made other calls miss their deadlines | fixed |

@@ -11,3 +11,5 @@
 **What is left to try.** Let a call's requests use the room that its value has taken. To stop counting the values would let them fill the Java heap again.
 
 **Tests.** `AdmittedValuesTest.thereIsRoomToSendEveryValueThatWasLetIn` is expected to fail.
+
+**An unfinished attempt** let a put's requests use the room that the put had taken. In one run on real processes all 2,700 puts were stored, where 186 had been refused. It is not merged, since no test was run on it. With or without it, an indexed flood beside 80 MB of other data ran out of a 256 MiB heap in one run of two.

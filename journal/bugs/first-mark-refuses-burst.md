@@ -1,6 +1,6 @@
 # first-mark-refuses-burst: a burst of writes to different keys conflicts over one mark in the map's header
 
-**Status.** Open. It is fixed for records that have not changed since the heap first heard of them.
+**Status.** Open.
 
 **Found by** an independent check.
 
@@ -8,8 +8,6 @@
 
 **Cause.** Since [lookalikes-hide-entry](lookalikes-hide-entry.md), such a value needs a mark, even if no older program exists. Every write that begins before the first has committed reads and writes the header, so they conflict and run again. The last release wrote no marks.
 
-**Fix.** A writer [tries no version from before the first declaration](lookalike-trials-outlast-deadline.md), so such records need no mark. A burst still conflicts if the record has gained the component in which the elements differ.
-
 **What is left to try.** Write the mark in a transaction of its own, for which the program's other writes wait. A write that never commits would then stop older programs' searches too. To drop the marks would bring back wrong answers.
 
-**Tests.** In `HeaderMarksTest`, `recordsThatHaveNeverChangedNeedNoMarkToConflictOver` fails without the fix. `norDoThoseThatNeedTheSameMark` shows the conflict, and is expected to fail.
+**Tests.** `HeaderMarksTest.norDoThoseThatNeedTheSameMark` shows the conflict, and is expected to fail.

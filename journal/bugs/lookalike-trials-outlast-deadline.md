@@ -1,6 +1,6 @@
 # lookalike-trials-outlast-deadline: writes of large sets run out of time in a map with a lambda's index
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by** an independent check.
 
@@ -8,10 +8,8 @@
 
 **Cause.** Since [lookalikes-hide-entry](lookalikes-hide-entry.md), a write goes through the set for each of up to 256 older versions, which need never have existed.
 
-**Fix.** The trials begin at each record's first declaration in the registry, so there are none for records that have never gained a component. A program that is older still, and declared second, knows that itself. Its searches of a lambda's index throw `WrongTypeException`. The last release did not let such a program start at all.
+**What is left to try.** Have each searching program announce its records' sizes in the header, and try only those. To drop the trials would bring back wrong answers.
 
-To have each searcher announce its sizes in the header was weighed. Every write would then have to validate the header, even with one version.
+**Tests.** `HeaderMarksTest.aWriteTriesNoVersionsThatNeverExisted` counts the trials, and is expected to fail.
 
-**Tests.** `HeaderMarksTest.aWriteTriesNoVersionsThatNeverExisted` fails without the fix, and `OlderViewsTest.aProgramFromBeforeTheFirstDeclarationSearchesOnlyByAccessors` without the refusal.
-
-**Cost.** That refusal holds even for a lambda that never looks at the set. Records that have gained components are still tried at each size in between, long after the last older program has gone.
+**An attempt that was undone,** with [another](mixture-mark-spares-the-ends.md). `4cd74185` began the trials at the heap's first declaration, and this test passed. But an older program that declared second could then search no lambda's index.

@@ -12,7 +12,7 @@
 
 To mark every value with such elements would stop searches of indexes that never look at them. So a writer, or a build, calls the function with the elements that each older version would read (`Lookalikes`). If the keys differ, it [marks the header](widened-float-splits-index.md) with the sizes of that version's records. A program whose records are no larger then throws `WrongTypeException` from its searches of that index.
 
-The writer begins with each record's first declaration. At first it began with one component, which [cost too much](lookalike-trials-outlast-deadline.md). It adds a component only to records within elements that still look alike. After 256 versions it marks for all older programs.
+The versions do not come from the registry, which does not show an older program that declared second. The writer begins with one component in each record, and adds one only to records within elements that still look alike. After 256 versions it marks for all older programs.
 
 What stays open:
 
@@ -21,13 +21,6 @@ What stays open:
 - A writer with the last release's client leaves no mark, so only the check at `open` finds its entries.
 - The older program's `remove` of such an entry still throws, with no effect.
 
-These were weighed for what stays open, and not built:
+**Tests.** In `OlderViewsTest`, `norDoTheyHideTheirEntryFromIt`, `aBuildWarnsTheOlderProgramToo` and `onlyTheVersionsToWhichAMapsKeysLookAlikeAreRefused` fail without the marks, and `elementsThatLookAlikeDoNotStopAnOlderProgramFromOpeningTheMap` without either change. On real processes, the search that first showed it now throws. `elementsThatDifferOnlyInARetiredComponentHideNoEntry` is expected to fail.
 
-- To refuse every search of a lambda's index by a program that lacks a component is simple and sound. But it stops indexes that never look at the set, and for good in a program that has retired one.
-- An announcement reaches a running writer only through something that its transaction validates. The header would slow programs that have one version. A new bit in the tag of every leaf would not, but it takes one of the map's 64 index numbers and a write to each leaf. That is left to try.
-- An older program that indexes such a value could raise a count in the header, at which searchers check the whole map again. That is left to try too.
-- A writer with the last release's client changes nothing that the search reads. So the searcher could only read the whole map each time, or that writer would have to be shut out.
-
-**Tests.** In `OlderViewsTest`, `norDoTheyHideTheirEntryFromIt`, `aBuildWarnsTheOlderProgramToo` (which at first passed without them, thanks to the check at `open`) and `onlyTheVersionsToWhichAMapsKeysLookAlikeAreRefused` fail without the marks, and `elementsThatLookAlikeDoNotStopAnOlderProgramFromOpeningTheMap` without either change. On real processes, the search that first showed it now throws. `elementsThatDifferOnlyInARetiredComponentHideNoEntry` is expected to fail.
-
-**Cost.** It falls only on a lambda's index of values that have records in a set or a map's keys. Each search reads a field of the header, and so needs its shard. If those records have gained components, each write goes through the sets, and calls the constructors and the function again for each version to which elements would look alike, even if no such program exists. That was not measured. After a mark, the older program's searches of that index throw for every key, until it is dropped.
+**Cost.** It falls only on a lambda's index of values that have records in a set or a map's keys. Each search reads a field of the header, and so needs its shard. Each write goes through those sets, and calls the constructors and the function again for each version to which elements would look alike, even if no such program exists. That was not measured. After a mark, the older program's searches of that index throw for every key, until it is dropped.

@@ -8,8 +8,8 @@
 
 **Cause.** A writer tried [mixtures](two-widened-floats-hide-entry.md) only of the floats that it had widened itself. Its own it rounded the other way all together, which kept their order.
 
-**Fix.** If a value shows that a newer program has widened one of the writer's own floats, those are mixed too, each as it reads or rounded the other way. Since [mixture-mark-spares-the-ends](mixture-mark-spares-the-ends.md), such a write is refused instead of leaving a mark.
+**Fix.** If a value shows that a newer program has widened one of the writer's own floats, those are mixed too, each as it reads or rounded the other way.
 
-**Tests.** `OlderViewsTest.theOldestWriterHidesNoEntryFromAVersionThatHasWidenedSomeOfItsFloats` fails without the fix. The case that first showed it passes on real processes.
+**Tests.** `OlderViewsTest.theOldestWriterWarnsAVersionThatHasWidenedSomeOfItsFloats` fails without the fix. The case that first showed it passes on real processes.
 
 **Cost.** More calls of the function for such a value, and another pass over any value with floats in a lambda's index. That was not measured.

@@ -13,3 +13,5 @@
 **What is left to try.** A restore of an older backup could rewrite the generations in its files as it copies them. The rest needs wider references.
 
 **Test.** `AdoptionTest.h9NorThoseOfASlotThatWasUsedVeryOftenAfterTheBackup`.
+
+**An unfinished attempt** had `restore` rewrite the generations in a protocol 9 backup's checkpoints. It was never run, so that is still left to try.

@@ -5,9 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.collections.Index;
-import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
-import io.driftwood.client.typed.Schema;
 import io.driftwood.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,16 +21,8 @@ class HeaderMarksTest extends IndexCase {
             Index.of("items", Integer.class, it -> it.moorings.size() + it.tolls.size());
     private static final Set<Mooring> ONE_PORT = Set.of(new Mooring("Hull", 1), new Mooring("Hull", 2));
 
-    @HeapName("Mooring")
-    record OldMooring(String port) {}
-
-    @HeapName("Mooring")
     record Mooring(String port, int berth) {}
 
-    @HeapName("Toll")
-    record OldToll(String kind) {}
-
-    @HeapName("Toll")
     record Toll(String kind, int day) {}
 
     @Immutable
@@ -47,7 +37,6 @@ class HeaderMarksTest extends IndexCase {
 
     HeaderMarksTest(Driftwood heap) {
         super(heap);
-        Schema.declare(heap, OldMooring.class, OldToll.class);
     }
 
     /** Whether the two puts' reads of the header overlap is a matter of chance. */
@@ -78,6 +67,7 @@ class HeaderMarksTest extends IndexCase {
     record Timetable(String ship, Set<Slot> slots) {}
 
     @Test
+    @KnownBug("lookalike-trials-outlast-deadline")
     void aWriteTriesNoVersionsThatNeverExisted() {
         AtomicInteger madeUp = new AtomicInteger();
         Index<Timetable, Integer> index = Index.of("letters", Integer.class, it -> {
@@ -89,18 +79,9 @@ class HeaderMarksTest extends IndexCase {
         assertEquals(0, madeUp.get());
     }
 
-    @Test
-    void recordsThatHaveNeverChangedNeedNoMarkToConflictOver() {
-        Program<Timetable> writer = open(Timetable.class, Index.of("slots", Integer.class, it -> it.slots.size()));
-        Set<Slot> slots = Set.of(new Slot(1, 1, 1, 1, 1, 1), new Slot(1, 1, 1, 1, 1, 2));
-        assertEquals(1, attemptsBesideAnotherPut(writer, new Timetable("Ada", slots)));
-    }
-
     private int attemptsBesideAnotherPut(Set<Mooring> moorings) {
-        return attemptsBesideAnotherPut(open(Passage.class, ITEMS), new Passage(moorings, Set.of()));
-    }
-
-    private static <V> int attemptsBesideAnotherPut(Program<V> writer, V value) {
+        Program<Passage> writer = open(Passage.class, ITEMS);
+        Passage value = new Passage(moorings, Set.of());
         AtomicInteger attempts = new AtomicInteger();
         writer.scope().update(tx -> {
             writer.map().put(tx, "a", value);

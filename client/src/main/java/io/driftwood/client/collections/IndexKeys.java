@@ -185,24 +185,8 @@ final class IndexKeys<V> {
         if (component != null) return ofComponent(value, inMap);
         NavigableSet<byte[]> keys = asDeclared(value, inMap);
         V other = mayRound ? value.roundedOtherwise(type, floatsElsewhere) : null;
-        if (other == null) return keys;
-        if (Stream.concat(Stream.of(other), corners(value))
-                .allMatch(each -> keys.equals(requireNonNull(function).treeKeys(each, inMap)))) return keys;
+        if (other == null || keys.equals(requireNonNull(function).treeKeys(other, inMap))) return keys;
         throw dependOnRounding("this " + value);
-    }
-
-    /** The value with some of this program's own floats rounded the other way. What a newer program reads lies between these. */
-    private Stream<V> corners(StoredRecord value) {
-        if (ownFloats.isEmpty() || !isReadOtherwise(value, Set.of())) return Stream.empty();
-        List<String> rounded =
-                ownFloats.stream().filter(name -> isRounded(value, name)).toList();
-        return Stream.concat(Stream.of(Set.<String>of()), subsetsOf(rounded)).flatMap(asRead -> {
-            try {
-                return Stream.ofNullable(value.roundedOtherwise(type, asRead));
-            } catch (RuntimeException | AssertionError isNoValueOfItsType) {
-                return Stream.empty();
-            }
-        });
     }
 
     /** Whether the value has too many mixtures to try, so that it matters which ones programs have. */
@@ -247,21 +231,18 @@ final class IndexKeys<V> {
         return components.stream().map(name -> "*" + name).toList();
     }
 
-    /** The floats that a version between the first and this one may have. */
+    /** The floats that a version between the first and this one may have. Of too many, it gives each alone, and all but each. */
     private Stream<Set<String>> mixtures(StoredRecord value) {
         List<String> names = roundedIn(value);
-        return names.size() > MAX_MIXED_IN_EVERY_WAY
-                ? Stream.concat(Stream.of(allWidened), subsetsOf(names))
-                : subsetsOf(names);
-    }
-
-    /** Those that are not empty. Of too many names, it gives each alone, and all but each. */
-    private static Stream<Set<String>> subsetsOf(List<String> names) {
         if (names.size() > MAX_MIXED_IN_EVERY_WAY)
-            return names.stream()
-                    .flatMap(one -> Stream.of(
-                            Set.of(one),
-                            names.stream().filter(other -> !other.equals(one)).collect(Collectors.toSet())));
+            return Stream.concat(
+                    Stream.of(allWidened),
+                    names.stream()
+                            .flatMap(one -> Stream.of(
+                                    Set.of(one),
+                                    names.stream()
+                                            .filter(other -> !other.equals(one))
+                                            .collect(Collectors.toSet()))));
         return IntStream.range(1, 1 << names.size())
                 .mapToObj(bits -> names.stream()
                         .filter(name -> (bits & (1 << names.indexOf(name))) != 0)
@@ -321,10 +302,6 @@ final class IndexKeys<V> {
     /** Throws if one of the header's marks says that this program's searches could miss an entry. */
     void checkNotBarredBy(Set<String> marks) {
         if (!Collections.disjoint(barringMarks, marks)) throw dependOnRounding("some values");
-        if (lookalikes.isUnforeseen())
-            throw new WrongTypeException(
-                    "this program can't search the index " + this + ", since a record in a Set, or in a"
-                            + " Map's keys, has fewer components here than the heap first heard of. Upgrade this program");
         if (marks.stream().anyMatch(lookalikes::standsForThisProgram)) throw dependOnLookalikes();
     }
 

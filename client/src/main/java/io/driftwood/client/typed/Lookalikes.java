@@ -29,27 +29,16 @@ public final class Lookalikes {
     /** How many components this program has of each record that may be within an element or a key. */
     private final Map<String, Integer> own = new TreeMap<>();
 
-    /** The same for the first declarations, unless this program has fewer. */
+    /** An older program may declare second, which the registry does not show. */
     private final Map<String, Integer> oldest = new TreeMap<>();
-
-    private final boolean isUnforeseen;
 
     public Lookalikes(Schema schema, Class<?> type) {
         Set<List<?>> seen = new HashSet<>();
         ValueTypes.leavesOf(type)
                 .filter(Class::isRecord)
                 .forEach(leaf -> gather(new Structure.Components(leaf), false, seen));
-        List<TypeRegistry.Entry> registry = schema.registry();
-        oldest.putAll(own);
-        for (TypeRegistry.Entry entry : registry)
-            oldest.computeIfPresent(entry.name(), (record, size) -> Math.min(size, entry.original()));
-        isUnforeseen = registry.stream()
-                .anyMatch(entry -> own.getOrDefault(entry.name(), entry.original()) < entry.original());
-    }
-
-    /** Whether this program is older than the first declarations. The registry does not show it to writers, so they leave it no marks. */
-    public boolean isUnforeseen() {
-        return isUnforeseen;
+        own.forEach((record, size) -> oldest.put(record, Math.min(1, size)));
+        for (TypeRegistry.Entry entry : schema.registry()) if (entry.original() == 0) oldest.replace(entry.name(), 0);
     }
 
     private void gather(@Nullable Structure structure, boolean isInKey, Set<List<?>> seen) {
@@ -84,7 +73,7 @@ public final class Lookalikes {
     }
 
     /**
-     * The marks for the programs whose reading of the value matters. It begins with the version that was declared first. Only a component of a record
+     * The marks for the programs whose reading of the value matters. It begins with the oldest version that there can be. Only a component of a record
      * within the lookalikes could tell them apart, so it goes on to the versions that have one more of those.
      *
      * @param known marks that need not be given again
@@ -92,7 +81,7 @@ public final class Lookalikes {
      */
     public <T> Set<String> marksFor(
             StoredRecord value, Class<T> type, Set<String> known, Predicate<Supplier<T>> matters) {
-        if (oldest.equals(own)) return Set.of();
+        if (!arePossible()) return Set.of();
         Set<String> ofAll = marksOfAllOlder();
         ofAll.removeAll(known);
         if (ofAll.isEmpty()) return Set.of();
