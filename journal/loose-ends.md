@@ -156,3 +156,5 @@ An independent check traced these in a few minutes, and changed no code or check
   - **Not settled.** A late inquiry can add a harmless abort to a settled shard's outbox, which the check would count. That was not shown here.
 - **Seed 11008981, at `a1b02f1a` and `e5498573`:** "cycles stop for a program that can't reach a shard". A program could not send to the coordinator's node. Only two full cycles ended in the next 40 s, after 3.5 and 29.8 s, and the program was called silent at least once, though it kept its lease.
   - **Not settled.** It is a relinking seed with a remote queue of 10, like 7005571, whose queue overflows in every cycle. No overflow was shown here, so a new breach of N6 is not ruled out.
+- **Seeds 11013455, 11013777 and 11014487** are **not traced.** The first resembles tester-core-1. In the second, two followers have yet to apply their logs after 40 s, which may be a new bug.
+- **`PoisonedLogTest` failed twice,** when its raw program's write had no answer. In the run whose log was read, the shard changed leaders twice at that time. The raw program never sent a request again, as a client does. It now does.

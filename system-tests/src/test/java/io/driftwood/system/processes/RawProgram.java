@@ -13,6 +13,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,15 +68,22 @@ final class RawProgram implements AutoCloseable {
         return reply;
     }
 
+    /** A leader that is deposed may never answer, so it asks again, as a client does. */
     private Reader askLeader(Writer frame, MessageType wanted) throws IOException {
+        long deadlineNs = System.nanoTime() + ClusterCase.PATIENCE.toNanos();
         for (int node = 0; ; node++) {
             Socket socket = sockets.get(node % sockets.size());
+            socket.setSoTimeout((int) ClusterCase.PATIENCE.toMillis() / 4);
             send(socket, frame);
-            for (MessageType type = null; type != MessageType.REDIRECT; ) {
-                Reader answer = receive(socket);
-                type = MessageType.read(answer);
-                answer.skip(type.isReply() ? 2 + ReplyHeader.BYTES : 2);
-                if (type == wanted) return answer;
+            try {
+                for (MessageType type = null; type != MessageType.REDIRECT; ) {
+                    Reader answer = receive(socket);
+                    type = MessageType.read(answer);
+                    answer.skip(type.isReply() ? 2 + ReplyHeader.BYTES : 2);
+                    if (type == wanted) return answer;
+                }
+            } catch (SocketTimeoutException silent) {
+                if (System.nanoTime() - deadlineNs >= 0) throw silent;
             }
             LockSupport.parkNanos(10_000_000);
         }
