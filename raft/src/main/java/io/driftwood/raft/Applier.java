@@ -188,10 +188,13 @@ final class Applier {
         return !isMidEntry;
     }
 
-    /** Waits for enough entries to be worth waking another thread for. */
+    /**
+     * Waits for enough entries to be worth waking another thread for. It does not wait when it is reading its log back, since a slice is
+     * then only what the disk has fetched, and one of those in each wait may be less than the log gains.
+     */
     private void applyOffloaded(AsyncApplier offload, StateMachine target) {
         if (appliedIndex == log.commitIndex()) return;
-        boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
+        boolean isEnough = awaitsDisk || log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
                 && !context.clock().reached(offloadedNs + context.settings().lazyNs())) return;
         long endIndex = takeSlice(SLICE_ENTRIES, OFFLOADED_SLICE_BYTES, entry -> {
