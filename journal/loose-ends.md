@@ -153,8 +153,11 @@ An independent check traced these in a few minutes, and changed no code or check
 - **Seed 11000836, at `e5498573`:** the same message. Only shard 5 is unrepaired, in the middle of a move. Its learner and one follower are some 470 entries behind a log of 7,072, and its leader has 434 to apply. The disk takes up to 4 ms, with pages of 512 bytes and a cache of 1 KiB.
   - **Probably a [slow replay](reviewing-the-checks.md#slow-replays),** like 9000512, which has those settings. It was not tried with a quicker disk.
 - **Seed 11005466, at `e5498573`:** "in a founding, a shard is not settled". After a salvage, shard 8 had a prepared transaction, a delivery or a move left over. Its leader had handed over during `SETTLE`.
-  - **Not settled.** A late inquiry can add a harmless abort to a settled shard's outbox, which the check would count. That was not shown here.
+  - **The check was wrong, and nothing was lost.** Replayed at `d0293a16`, shard 8 had 13 bytes in its outbox and nothing else: one abort, in answer to the fifth copy of an inquiry from shard 7, logged after `SURVEY`. Shard 7 had long
+    applied the first. A late copy can come at any time, so no rule in the founding could keep the outbox empty. The check now lets aborts be, and still demands that no shard has anything prepared, so they can change nothing. With that the seed passes all its later checks.
 - **Seed 11008981, at `a1b02f1a` and `e5498573`:** "cycles stop for a program that can't reach a shard". A program could not send to the coordinator's node. Only two full cycles ended in the next 40 s, after 3.5 and 29.8 s, and the program was called silent at least once, though it kept its lease.
   - **Not settled.** It is a relinking seed with a remote queue of 10, like 7005571, whose queue overflows in every cycle. No overflow was shown here, so a new breach of N6 is not ruled out.
-- **Seeds 11013455, 11013777 and 11014487** are **not traced.** The first resembles tester-core-1. In the second, two followers have yet to apply their logs after 40 s, which may be a new bug.
+- **Seed 11013777, at `d0293a16`:** "a member does not catch up". Two followers stayed some 300 entries behind in applying.
+  - **Fixed, and nothing was lost:** [lazy-follower-stays-behind](bugs/lazy-follower-stays-behind.md). With the fix alone the seed passes, and all members' digests agree.
+- **Seeds 11013455 and 11014487** are **not traced.** The first resembles tester-core-1.
 - **`PoisonedLogTest` failed twice,** when its raw program's write had no answer. In the run whose log was read, the shard changed leaders twice at that time. The raw program never sent a request again, as a client does. It now does.

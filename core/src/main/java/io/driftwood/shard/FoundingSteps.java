@@ -93,7 +93,7 @@ final class FoundingSteps {
         return scan.findings();
     }
 
-    /** An inquiry may yet add an abort to the outbox, but only for a participant that is not settled itself. */
+    /** A late inquiry may yet add an abort to the outbox. Once its participant is settled too, that finds nothing prepared (X7). */
     private boolean isSettled() {
         return state.outbox.bytes() == 0
                 && state.locks.prepared().isEmpty()

@@ -474,6 +474,11 @@ public final class Shard implements StateMachine {
         return state.outbox.bytes();
     }
 
+    /** How many of those bytes are decisions to abort. */
+    public int undeliveredAbortBytes() {
+        return state.outbox.bytesOf(DeliveryKind.ABORT);
+    }
+
     /** How many it has applied, over its whole life. */
     public long entries() {
         return state.entries;

@@ -110,6 +110,18 @@ public final class Outbox {
         return bytes;
     }
 
+    /** It reads them all. */
+    public int bytesOf(DeliveryKind kind) {
+        int total = 0;
+        for (Queue queue : queues) {
+            for (Reader all = queue.from(queue.start, new Reader()); all.hasMore(); ) {
+                int at = all.position();
+                if (DeliveryKind.skip(all) == kind) total += all.position() - at;
+            }
+        }
+        return total;
+    }
+
     /** M2: what it counts for on the Java heap. */
     public long tableBytes() {
         return bytes + (long) DECISION_ROW_BYTES * decisions;

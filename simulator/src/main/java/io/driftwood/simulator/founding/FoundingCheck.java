@@ -89,8 +89,7 @@ final class FoundingCheck implements ShardObserver {
         for (ClusterMap.ShardEntry entry : map.shards()) {
             Shard shard = shadows.shard(entry.id());
             if (shard == null || !entered.contains(entry.id())) fail("a shard was left out", entry.id());
-            else if (shard.preparedTransactions() + shard.undeliveredBytes() + shard.unfinishedMoves() > 0)
-                fail("a shard is not settled", entry.id());
+            else if (!isSettled(shard)) fail("a shard is not settled", entry.id());
             else if (shard.leasedMessages() > 0) fail("a message is still leased", entry.id());
             else if (shard.hasTransitPins()) fail("a move or a transaction has left a pin", entry.id());
         }
@@ -110,6 +109,12 @@ final class FoundingCheck implements ShardObserver {
         if (isWhole ? !listed.equals(dangling) : !dangling.containsAll(listed))
             fail("the references to lost objects are listed wrongly", listed + " for " + dangling);
         world.count("founding: references to lost objects", dangling.size());
+    }
+
+    /** A late inquiry may be answered with an abort at any time. That changes nothing, since no shard may have anything prepared. */
+    private static boolean isSettled(Shard shard) {
+        return shard.preparedTransactions() + shard.unfinishedMoves() == 0
+                && shard.undeliveredBytes() == shard.undeliveredAbortBytes();
     }
 
     private void checkGiven(long ref, byte[] given, Findings findings) {
