@@ -5,8 +5,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A file of zeros, which holds room that something else on the file system could otherwise take (S9). Each run of writes ends with a sync, or a power cut would free that room. */
-final class ReserveFile {
-    private static final String FILE = "reserve";
+public final class ReserveFile {
+    public static final String FILE = "reserve";
 
     /** Each time that it is asked to grow, so that it takes little of the disk's time. */
     private static final int PAGES_AT_A_TIME = 16;

@@ -95,9 +95,10 @@ public final class FileDisk implements Disk, AutoCloseable {
             sync(path);
             // A direct read sees only what the device has.
             if (direct || !FreshCopies.isNeededOf(file)) continue;
-            if (!patiently(path, () -> FreshCopies.replace(directory, file)))
-                LOG.warn(
-                        "There is no room to write {} again. If its last sync failed, a power cut may damage it", path);
+            patiently("copy", path, () -> {
+                FreshCopies.replace(directory, file, () -> spaceNow().freeBytes());
+                return path;
+            });
         }
         sync(directory);
     }
@@ -203,11 +204,15 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** S6, at start-up. The node is not listening yet, so only its log can say why it waits; in the end it gives up. */
     private static <T> T patiently(Path path, Attempt<T> attempt) {
+        return patiently("read", path, attempt);
+    }
+
+    private static <T> T patiently(String verb, Path path, Attempt<T> attempt) {
         for (int failures = 0; ; failures++) {
             try {
                 return attempt.run();
             } catch (IOException e) {
-                String why = "cannot read " + path + ": " + e;
+                String why = "cannot " + verb + " " + path + ": " + e;
                 if (failures == MAX_RETRIES) throw new StorageException(why + ". Nothing has been changed", e);
                 if (failures == 0) LOG.error("{}; trying again", why);
                 LockSupport.parkNanos(RETRY_NS);

@@ -4,7 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.File;
+import io.driftwood.storage.ReserveFile;
+import io.driftwood.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -12,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * S1. What a failed sync covered stays in the page cache, where the next process reads it, and no later sync writes it. So it is written
@@ -33,12 +35,23 @@ final class FreshCopies {
         return Files.deleteIfExists(directory.resolve(DRAFT_FILE));
     }
 
-    /** Puts a synced copy in the file's place, or returns false if there is no room for one. The caller syncs the directory. */
-    static boolean replace(Path directory, String file) throws IOException {
+    /**
+     * Puts a synced copy in the file's place. The caller syncs the directory.
+     *
+     * @throws StorageException if there is no room for the copy, even without the reserve
+     */
+    static void replace(Path directory, String file, LongSupplier freeBytes) throws IOException {
         Path original = directory.resolve(file);
         Path draft = directory.resolve(DRAFT_FILE);
-        File where = directory.toFile();
-        if (where.getTotalSpace() > 0 && where.getUsableSpace() < Files.size(original) + SLACK_BYTES) return false;
+        long neededBytes = Files.size(original) + SLACK_BYTES;
+        while (freeBytes.getAsLong() < neededBytes) {
+            if (!shrinkReserve(directory, neededBytes))
+                throw new StorageException(
+                        "cannot start: the file system of " + directory + " is full. It allows no direct I/O, so a node"
+                                + " must copy each file of its log when it starts, in case the last sync of it failed. Free "
+                                + Math.ceilDiv(neededBytes, 1 << 20)
+                                + " MiB there, and start it again. No data has been changed");
+        }
         try {
             try (InputStream in = Files.newInputStream(original);
                     FileChannel out = FileChannel.open(draft, Set.of(WRITE, CREATE_NEW), OwnerOnly.FILE)) {
@@ -50,9 +63,20 @@ final class FreshCopies {
                 out.force(true);
             }
             Files.move(draft, original, ATOMIC_MOVE);
-            return true;
         } finally {
             removeDraft(directory);
         }
+    }
+
+    /** Returns false if there is none left. It gives up little at a time, since other writers could take whatever is free (S9). */
+    private static boolean shrinkReserve(Path directory, long bytes) throws IOException {
+        Path reserve = directory.resolve(ReserveFile.FILE);
+        if (Files.notExists(reserve) || Files.size(reserve) == 0) return false;
+        try (FileChannel channel = FileChannel.open(reserve, WRITE)) {
+            channel.truncate(Math.max(0, channel.size() - bytes) & -FileDisk.BLOCK_BYTES);
+            // Some file systems free the blocks only at their next commit.
+            channel.force(true);
+        }
+        return true;
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.server.disk;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,7 +16,9 @@ import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -90,6 +93,35 @@ class FileDiskTest implements Loop {
                 assertArrayEquals(bytes, Files.readAllBytes(directory.resolve(file)), file);
             }
         }
+    }
+
+    @Test
+    void aStartThroughThePageCacheIsRefusedIfThereIsNoRoomForACopy(@TempDir Path directory) throws IOException {
+        Path log = directory.resolve("log-1");
+        long tooManyBytes = directory.toFile().getTotalSpace();
+        try (var sparse = new RandomAccessFile(log.toFile(), "rw")) {
+            sparse.setLength(tooManyBytes);
+        }
+        var refusal = assertThrows(StorageException.class, () -> FileDisk.open(directory, tasks::add, false));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("is full"), refusal.getMessage());
+        assertEquals(tooManyBytes, Files.size(log));
+        Files.delete(log);
+        FileDisk.open(directory, tasks::add, false).close();
+    }
+
+    @Test
+    void aCopyTakesItsRoomFromTheReserveOfAFullDisk(@TempDir Path directory) throws IOException {
+        byte[] bytes = new byte[100_000];
+        random.nextBytes(bytes);
+        Path log = Files.write(directory.resolve("log-1"), bytes);
+        Path former = Files.createLink(directory.resolve("former"), log);
+        int reserveBytes = 8 << 20;
+        File reserve = Files.write(directory.resolve("reserve"), new byte[reserveBytes])
+                .toFile();
+        FreshCopies.replace(directory, "log-1", () -> reserveBytes - reserve.length());
+        assertFalse(Files.isSameFile(former, log));
+        assertArrayEquals(bytes, Files.readAllBytes(log));
+        assertTrue(reserve.length() > reserveBytes / 2, "the reserve has " + reserve.length());
     }
 
     private void writeRecord(Path directory, String name) throws InterruptedException {
