@@ -72,7 +72,8 @@ public final class Certificates {
         Path node = directory.resolve(NODE);
         KeyPair nodeKeys = keys();
         DurableFiles.write(
-                node.resolve(Credentials.CERTIFICATE_FILE), certificate(new X500Name("CN=Driftwood node"), nodeKeys));
+                node.resolve(Credentials.CERTIFICATE_FILE),
+                certificate(new X500Name(Credentials.NODE_SUBJECT), nodeKeys));
         DurableFiles.write(
                 node.resolve(Credentials.KEY_FILE),
                 pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));

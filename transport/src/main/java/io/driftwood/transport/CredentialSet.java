@@ -13,10 +13,13 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +31,12 @@ record CredentialSet(
         String token,
         List<X509Certificate> ownChain,
         List<X509Certificate> authorities,
+        Set<CertificateName> nodeNames,
         Map<String, CertificateLife> expiries,
         List<String> programDigests,
         List<String> operatorDigests) {
     static final CredentialSet NONE =
-            new CredentialSet(null, null, "", List.of(), List.of(), Map.of(), List.of(), List.of());
+            new CredentialSet(null, null, "", List.of(), List.of(), Set.of(), Map.of(), List.of(), List.of());
 
     /** The JDK would keep 20,480, and any stranger can make one. */
     private static final int MAX_CACHED_SESSIONS = 256;
@@ -45,7 +49,15 @@ record CredentialSet(
             SslContext dialing =
                     client(authorityPem).sslProvider(SslProvider.JDK).build();
             return new CredentialSet(
-                    dialing, null, token, List.of(), Pem.certificates(authorityPem), Map.of(), List.of(), List.of());
+                    dialing,
+                    null,
+                    token,
+                    List.of(),
+                    Pem.authorities(authorityPem),
+                    nodeNames(authorityPem, List.of()),
+                    Map.of(),
+                    List.of(),
+                    List.of());
         } catch (SSLException | CertificateException | IllegalArgumentException e) {
             throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
         }
@@ -62,14 +74,15 @@ record CredentialSet(
                             .keyManager(stream(certificate), stream(key))
                             .build(),
                     SslContextBuilder.forServer(stream(certificate), stream(key))
-                            .trustManager(stream(authority))
+                            .trustManager(Pem.authorities(authority))
                             .sessionCacheSize(MAX_CACHED_SESSIONS)
                             .clientAuth(ClientAuth.OPTIONAL)
                             .protocols("TLSv1.3")
                             .build(),
                     "",
                     Pem.certificates(certificate),
-                    Pem.certificates(authority),
+                    Pem.authorities(authority),
+                    nodeNames(authority, Pem.certificates(certificate)),
                     Pem.expiries(certificate, authority),
                     files.digests(Credentials.PROGRAM_DIGESTS_FILE),
                     files.digests(Credentials.OPERATOR_DIGESTS_FILE));
@@ -78,6 +91,29 @@ record CredentialSet(
                     "the credentials in " + files.directory() + " cannot be used. Is node.key the key of node.pem? "
                             + e,
                     e);
+        }
+    }
+
+    /** The name that {@code driftwood certs} gives, that of a node's own certificate, and those of the end entities in {@code ca.pem}. */
+    private static Set<CertificateName> nodeNames(String authorityPem, List<X509Certificate> ownChain)
+            throws CertificateException {
+        Set<CertificateName> names = new HashSet<>(Set.of(CertificateName.USUAL));
+        if (!ownChain.isEmpty()) names.add(CertificateName.of(ownChain.get(0)));
+        for (X509Certificate listed : Pem.certificates(authorityPem))
+            if (Pem.isEndEntity(listed)) names.add(CertificateName.of(listed));
+        return Set.copyOf(names);
+    }
+
+    /** Why a peer whose certificate TLS has accepted is still no node, or nothing if it is one. */
+    String whyNoNode(X509Certificate shown) {
+        try {
+            CertificateName name = CertificateName.of(shown);
+            return nodeNames.contains(name)
+                    ? ""
+                    : "the certificate of " + name + " is not known as a node's. If it is one, append its node.pem to"
+                            + " the ca.pem of every node, program and operator";
+        } catch (CertificateParsingException e) {
+            return "the names in the node's certificate cannot be read: " + e.getMessage();
         }
     }
 
@@ -142,9 +178,12 @@ record CredentialSet(
                         .anyMatch(kept -> kept.getPublicKey().equals(authority.getPublicKey())));
     }
 
-    private static SslContextBuilder client(String authorityPem) {
+    private static SslContextBuilder client(String authorityPem) throws CertificateException {
+        List<X509Certificate> authorities = Pem.authorities(authorityPem);
+        // Given none, Netty would trust all of the JDK's.
+        if (authorities.isEmpty()) throw new CertificateException("ca.pem has no authority's certificate");
         return SslContextBuilder.forClient()
-                .trustManager(stream(authorityPem))
+                .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3");
     }

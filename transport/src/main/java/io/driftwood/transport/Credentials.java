@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What one party shows, and what it asks of others. A cluster has its own authority, which signs only nodes: so its
- * signature is what makes a node, whatever the host's name. Programs and operators show a token instead. Nodes keep
+ * What one party shows, and what it asks of others. A node is whoever has a certificate that an authority has signed and that bears the
+ * nodes' name, whatever the host's is. The signature alone would not do, since the authority may be a whole company's. Programs and operators show a token instead. Nodes keep
  * only the digests of tokens, one on each line, so that an old and a new token can both be good for a while.
  *
  * <p>Those that came from a directory follow its files:
@@ -41,6 +41,9 @@ public final class Credentials {
     public static final String PROGRAM_DIGESTS_FILE = "program-tokens.sha256";
     public static final String OPERATOR_DIGESTS_FILE = "operator-tokens.sha256";
     public static final String TOKEN_FILE = "token";
+
+    /** The subject of the certificates that {@code driftwood certs} makes for nodes. */
+    public static final String NODE_SUBJECT = "CN=Driftwood node";
 
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final long LOOK_EVERY_NS = 1_000_000_000;

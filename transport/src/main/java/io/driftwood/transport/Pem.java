@@ -29,12 +29,25 @@ final class Pem {
                 .map(CertificateLife::of)
                 .min(Comparator.comparing(CertificateLife::end))
                 .ifPresent(life -> lives.put("node", life));
-        certificates(authoritiesPem).stream()
+        authorities(authoritiesPem).stream()
                 .filter(authority -> isBehind(authority, chain))
                 .map(CertificateLife::of)
                 .max(Comparator.comparing(CertificateLife::end))
                 .ifPresent(life -> lives.put("authority", life));
         return Map.copyOf(lives);
+    }
+
+    /** All but the end entities' certificates that another in the text has issued. Those are there only for their names. */
+    static List<X509Certificate> authorities(String pem) throws CertificateException {
+        List<X509Certificate> all = certificates(pem);
+        return all.stream()
+                .filter(each -> !isEndEntity(each)
+                        || all.stream().noneMatch(other -> !other.equals(each) && isBehind(other, List.of(each))))
+                .toList();
+    }
+
+    static boolean isEndEntity(X509Certificate certificate) {
+        return certificate.getBasicConstraints() < 0;
     }
 
     static boolean isBehind(X509Certificate authority, List<X509Certificate> chain) {

@@ -106,7 +106,15 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void channelActive(ChannelHandlerContext handler) {
-        if (dialer != null) greet(context.hello.showing(dialer.token).write());
+        if (credentials.dialing() == null) sendHello();
+    }
+
+    /** Under TLS this waits for the handshake, since the token is for nodes alone. */
+    private void sendHello() {
+        if (dialer == null) return;
+        String distrust = whyDistrusted();
+        if (distrust.isEmpty()) greet(context.hello.showing(dialer.token).write());
+        else refuse(distrust);
     }
 
     @Override
@@ -251,9 +259,10 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** TLS has checked a node's certificate against the authorities that there were when the connection began. */
     private String whyDistrusted() {
         CredentialSet current = context.credentials.current();
-        return current == credentials || current.stillTrusts(peerChain(), credentials)
-                ? ""
-                : "the authority of the certificate that it showed has been withdrawn";
+        List<X509Certificate> chain = peerChain();
+        if (current != credentials && !current.stillTrusts(chain, credentials))
+            return "the authority of the certificate that it showed has been withdrawn";
+        return chain.isEmpty() ? "" : current.whyNoNode(chain.get(0));
     }
 
     private void open(SocketLink opened, long process, int newestVersion) {
@@ -385,8 +394,9 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     /** A failed handshake is announced here, and closes the channel, before it is thrown. */
     @Override
     public void userEventTriggered(ChannelHandlerContext handler, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent ended && !ended.isSuccess())
-            exceptionCaught(handler, ended.cause());
+        if (!(event instanceof SslHandshakeCompletionEvent ended)) return;
+        if (ended.isSuccess()) sendHello();
+        else exceptionCaught(handler, ended.cause());
     }
 
     @Override
