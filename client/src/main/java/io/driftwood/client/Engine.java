@@ -342,9 +342,14 @@ final class Engine implements Actor {
         call.completeExceptionally(CallFuture.exception(why.afterSending()));
     }
 
+    /** Before a caller's thread waits. An embedded loop may have no turn until that thread gives way. */
+    void letLoopRunUntil(CompletableFuture<?> future) {
+        if (block != null && !future.isDone()) block.accept(future);
+    }
+
     private <T> T await(CompletableFuture<T> future, BiConsumer<CompletableFuture<?>, CallFailure> ifLost) {
         Object blockingCall = BlockingCalls.started();
-        if (block != null && !future.isDone()) block.accept(future);
+        letLoopRunUntil(future);
         // This saves the wrapper that join would throw, and its stack trace.
         if (waiters.await(future, call -> lookAfter(call, blockingCall, ifLost)) instanceof DriftwoodException failure)
             throw failure.inThisThread();

@@ -1,7 +1,6 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.channels.HeldMessage;
-import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,14 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** What was received from a channel. Its references belong to the scope that received it. */
 public final class Message {
     private final View body;
-    final Access.Acknowledge lease;
-
-    /** Whether anybody has asked what is in it. */
-    volatile boolean isRead;
+    private final int attempt;
 
     Message(HandleOwner owner, HeldMessage held) {
         body = new View(owner, Refs.NULL, 0, held.image(), 0, ReadPath.NONE);
-        lease = held.acknowledgement();
+        attempt = held.acknowledgement().attempt();
     }
 
     /**
@@ -31,12 +27,11 @@ public final class Message {
 
     /** How often it has been leased, this time included. One that keeps coming back may be best put aside. */
     public int attempt() {
-        return lease.attempt();
+        return attempt;
     }
 
     /** All its fields, if it was sent as a {@link Draft}. It has no handle of its own. */
     public View view() {
-        isRead = true;
         return body;
     }
 

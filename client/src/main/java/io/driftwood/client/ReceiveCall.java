@@ -8,10 +8,8 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.BlockingCalls;
 import io.driftwood.client.internal.threads.Waiter;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** One call that waits on a channel. It only leases, so it can be given up at any moment, and its outcome is never unknown (T2). */
 abstract class ReceiveCall<R> implements Receive {
@@ -42,21 +40,11 @@ abstract class ReceiveCall<R> implements Receive {
     /** An interrupt cancels the call. If a message has come first, that is returned, and the interrupt is kept for later. */
     static <R> R await(Engine engine, CompletableFuture<R> call) throws InterruptedException {
         Object blockingCall = BlockingCalls.started();
+        engine.letLoopRunUntil(call);
         Waiter.awaitAlone(
                 call, () -> call.cancel(false), awaited -> engine.lookAfter(awaited, blockingCall, Engine::failAsSent));
         if (call.isCancelled() && Thread.interrupted()) throw new InterruptedException();
         return engine.await(call);
-    }
-
-    /** For a transaction's body, which cannot throw an interrupt. It gets nothing, and its thread stays interrupted. */
-    static <T> Optional<T> awaitKeepingInterrupt(Engine engine, Supplier<CompletableFuture<Optional<T>>> call) {
-        if (Thread.currentThread().isInterrupted()) return Optional.empty();
-        try {
-            return await(engine, call.get());
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            return Optional.empty();
-        }
     }
 
     @Override

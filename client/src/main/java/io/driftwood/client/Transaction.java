@@ -337,29 +337,16 @@ public final class Transaction {
      * transaction's changes are made exactly once for it, whatever is killed. If the body runs again it gets the same message, and
      * if it never commits the message is delivered again. Until it has a message, its wait does not count against the deadline.
      * A later wait does, and ends when half of the time left has gone. An interrupt ends a wait with nothing, and is kept. That
-     * nothing came is not checked at the commit.
+     * nothing came is not checked at the commit. A program that cannot block uses {@link AsyncScope#lease} and {@link #acknowledge}.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) {
-        engine.checkMayBlock();
-        return ReceiveCall.awaitKeepingInterrupt(engine, () -> receiveAsync(channel, timeout));
+        return receive(channel, timeout, Function.identity());
     }
 
     /** For the typed layer: the same, but the commit removes the message only if the function has returned. */
     public <T> Optional<T> receive(Ref channel, Duration timeout, Function<Message, T> read) {
-        return receive(channel, timeout).map(got -> requireNonNull(received).read(got, read));
-    }
-
-    /**
-     * Before it returns, the body must take the result or cancel the future. Otherwise it is a {@link BadArgumentException}. A
-     * cancel that returns false has come too late, and the body must then {@code join} the future and deal with its message.
-     * So must one that cancels or times out a chained stage, unless an earlier one, such as a {@code thenAccept}, has ended with no value.
-     * So must one that neither reads the message nor returns it, if the receive is composed or combined into another future, or a
-     * stage that was to get the message has failed or has yet to end.
-     */
-    public CompletableFuture<Optional<Message>> receiveAsync(Ref channel, Duration timeout) {
-        synchronized (readings) {
-            return receivedFrom(channel).receive(channel, Options.nanos(timeout));
-        }
+        engine.checkMayBlock();
+        return receivedFrom(channel).receive(channel, Options.nanos(timeout), read);
     }
 
     /** The commit removes a leased message from its channel. If the lease has ended, it fails with a {@link LeaseEndedException}. */
@@ -370,11 +357,13 @@ public final class Transaction {
     }
 
     private TransactionLeases.OfAttempt receivedFrom(Ref channel) {
-        engine.checkOwns(channel);
-        idOf(channel);
-        if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
-        if (received == null) received = leases.new OfAttempt(owner);
-        return received;
+        synchronized (readings) {
+            engine.checkOwns(channel);
+            idOf(channel);
+            if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
+            if (received == null) received = leases.new OfAttempt(owner);
+            return received;
+        }
     }
 
     /** For a commit that has found a lease ended. */
@@ -543,20 +532,20 @@ public final class Transaction {
 
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
     @Nullable
-    ChangeSet end(boolean keepsChanges, @Nullable Object result) {
+    ChangeSet end(boolean keepsChanges) {
         synchronized (readings) {
-            ChangeSet changes = gatherChanges(keepsChanges, result);
+            ChangeSet changes = gatherChanges(keepsChanges);
             if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
             return changes;
         }
     }
 
-    private @Nullable ChangeSet gatherChanges(boolean keepsChanges, @Nullable Object result) {
+    private @Nullable ChangeSet gatherChanges(boolean keepsChanges) {
         // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
         if (readings.hasEnded) readings.noteLaterInstant();
         boolean acknowledges = !readings.hasEnded && keepsChanges;
         readings.hasEnded = true;
-        if (received != null && acknowledges) writes.all.addAll(received.acknowledgements(result));
+        if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
         else if (received != null) readings.addUnproven(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || workspace.created.count() > 0)) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");

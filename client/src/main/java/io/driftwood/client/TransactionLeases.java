@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -29,21 +30,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>From then on the clock runs, and a further wait ends when half of the time left has gone. So a lease that lasts a little
  *       longer than the transaction's timeout outlasts its deadline, and a worker that dies keeps a message for no longer.
  *   <li>Its attempts share the leases, so a conflict sends no message back, and marks none as a repeat.
- *   <li>A commit acknowledges those that its attempt's body has taken. The rest are released when the transaction ends, which it
+ *   <li>A commit acknowledges those that a receive has returned to its attempt's body. The rest are released when the transaction ends, which it
  *       also does if its caller gives it up.
  *   <li>One that a body could not read, and has returned without, stays leased until the deadline. So the next transactions get
  *       past it, and the caller can still take it from the exception.
  * </ol>
  */
 final class TransactionLeases {
-    private static final String NOT_AWAITED = "a transaction's body returned, and had neither taken the result of a"
-            + " receiveAsync nor cancelled it in time. Its message would be acknowledged unseen. If cancel returns false,"
-            + " or a stage that is chained to the future is cancelled or times out, join the future";
-    private static final String NOT_SEEN =
-            "a transaction's body returned, and nothing shows that it had the message of a"
-                    + " receiveAsync: a stage that waited for it may have failed or timed out. Read the message in the body, or"
-                    + " join the receive's future";
-
     private final HandleOwner scope;
     private final Engine engine;
     private final long timeoutNs;
@@ -53,7 +46,7 @@ final class TransactionLeases {
     private @Nullable HandleOwner holder;
 
     private List<HeldMessage> leased = List.of();
-    private Set<OfAttempt.Receiving> waiting = Set.of();
+    private Set<Wait> waiting = Set.of();
     private Map<Access.Acknowledge, Supplier<Message>> setAside = Map.of();
     private volatile Pause pause = Pause.NONE;
 
@@ -72,6 +65,9 @@ final class TransactionLeases {
             return earlierNs + Math.min(engine.deadline(0) - sinceNs, untilNs - sinceNs);
         }
     }
+
+    /** A thread's request for a message. Threads that share a transaction may have several at once. */
+    private record Wait(CallFuture<List<HeldMessage>> call, long untilNs) {}
 
     TransactionLeases(HandleOwner scope, long timeoutNs, long firstDeadlineNs) {
         this.scope = scope;
@@ -126,7 +122,7 @@ final class TransactionLeases {
     private void setClock() {
         long nowNs = engine.deadline(0);
         long stillNs = 0;
-        for (OfAttempt.Receiving each : waiting) stillNs = Math.max(stillNs, each.untilNs - nowNs);
+        for (Wait each : waiting) stillNs = Math.max(stillNs, each.untilNs - nowNs);
         pause = new Pause(waitedNs(), nowNs, leased.isEmpty() ? nowNs + stillNs : nowNs);
         idle = new Pause(idleNs(), nowNs, nowNs + stillNs);
     }
@@ -137,69 +133,108 @@ final class TransactionLeases {
         return new LeaseTerms(channel.id, 1, Math.min(leaseMs, Limit.MESSAGE_LEASE_MS.max()));
     }
 
-    /** What one attempt has received, and is to acknowledge. */
+    private Wait beginWait(HandleOwner from, Ref channel, long askedNs) {
+        long waitNs = leased.isEmpty() ? askedNs : Math.min(askedNs, timeLeftNs() / 2);
+        var call = new ReceiveCall.Leasing<>(from, messages -> messages);
+        Wait wait = new Wait(call.start(channel, termsFor(channel), waitNs, timeLeftNs()), engine.deadline(waitNs));
+        waiting.add(wait);
+        setClock();
+        return wait;
+    }
+
+    /** A wait that is cancelled gives nothing, and any message that was on its way goes back. */
+    private void await(Wait wait, HandleOwner from) {
+        List<HeldMessage> messages = List.of();
+        try {
+            messages = ReceiveCall.await(engine, wait.call);
+        } catch (InterruptedException interrupted) {
+            // A transaction's body cannot throw this.
+            Thread.currentThread().interrupt();
+        } catch (CancellationException cutShort) {
+            // Another thread has the transaction's first message, or the body has ended.
+        } finally {
+            endWait(wait, from, messages);
+        }
+    }
+
+    private synchronized void endWait(Wait wait, HandleOwner from, List<HeldMessage> messages) {
+        waiting.remove(wait);
+        if (!messages.isEmpty() && !from.isClosed()) {
+            if (leased.isEmpty()) waiting.forEach(this::cutShort);
+            leased.addAll(messages);
+        }
+        setClock();
+    }
+
+    private void cutShort(Wait wait) {
+        engine.afterUnrefused(timeLeftNs() / 2).whenDone((none, stopped) -> {
+            if (stopped == null) wait.call.cancel(false);
+        });
+    }
+
+    /** What one attempt has received, and is to acknowledge. The transaction's leases guard it. */
     final class OfAttempt {
         private final HandleOwner owner;
-        private final List<Receiving> receives = new ArrayList<>();
-
-        /** The latest receive that each message was offered to. */
-        private final Map<Access.Acknowledge, Receiving> offers = new LinkedHashMap<>();
-
+        private final Map<Access.Acknowledge, Delivery> deliveries = new LinkedHashMap<>();
         private final Map<Access.Acknowledge, LeasedMessage<?>> callersOwn = new LinkedHashMap<>();
+        private int openReceives;
         private boolean hasBodyEnded;
 
         OfAttempt(HandleOwner owner) {
             this.owner = owner;
         }
 
-        CompletableFuture<Optional<Message>> receive(Ref channel, long waitNs) {
+        /** The body has the message only if the function returns, or if it takes the message from the exception. */
+        <T> Optional<T> receive(Ref channel, long waitNs, Function<Message, T> read) {
+            if (Thread.currentThread().isInterrupted()) return Optional.empty();
+            HandleOwner from = beginReceive();
+            try {
+                return Optional.ofNullable(next(from, channel, waitNs)).map(delivery -> delivery.read(read));
+            } finally {
+                synchronized (TransactionLeases.this) {
+                    openReceives--;
+                }
+            }
+        }
+
+        private HandleOwner beginReceive() {
             synchronized (TransactionLeases.this) {
-                Receiving receiving = new Receiving(holder(), channel.id);
-                receives.add(receiving);
-                HeldMessage earlier = spare(channel.id);
-                if (earlier != null) receiving.result.complete(receiving.give(earlier));
-                else receiving.start(channel, leased.isEmpty() ? waitNs : Math.min(waitNs, timeLeftNs() / 2));
-                return receiving.result;
+                checkBodyRuns();
+                HandleOwner from = holder();
+                openReceives++;
+                return from;
+            }
+        }
+
+        private void checkBodyRuns() {
+            if (hasBodyEnded) throw new ClosedException("a transaction was used after its body had ended", false);
+        }
+
+        private @Nullable Delivery next(HandleOwner from, Ref channel, long waitNs) {
+            Wait wait;
+            synchronized (TransactionLeases.this) {
+                Delivery earlier = deliverEarliest(from, channel);
+                if (earlier != null) return earlier;
+                wait = beginWait(from, channel, waitNs);
+            }
+            await(wait, from);
+            synchronized (TransactionLeases.this) {
+                return deliverEarliest(from, channel);
             }
         }
 
         /** The channel's earliest message that the transaction has leased, and that no receive of this attempt has. */
-        private @Nullable HeldMessage spare(long channel) {
-            for (HeldMessage earlier : leased) {
-                Receiving offered = offers.get(earlier.acknowledgement());
-                if (earlier.terms().channel() == channel && (offered == null || offered.hasDeclined())) return earlier;
+        private @Nullable Delivery deliverEarliest(HandleOwner from, Ref channel) {
+            checkBodyRuns();
+            if (from.isClosed()) throw CallFuture.exception(HandleOwner.CLOSED);
+            for (HeldMessage held : leased) {
+                Delivery last = deliveries.get(held.acknowledgement());
+                if (held.terms().channel() != channel.id || (last != null && last.state != State.REFUSED)) continue;
+                Delivery delivery = new Delivery(from, held);
+                deliveries.put(held.acknowledgement(), delivery);
+                return delivery;
             }
             return null;
-        }
-
-        /** Gives each receive that waits a message that has become spare, if there is one. The caller must not hold the lock. */
-        private void serveWaiting() {
-            List<Receiving> all;
-            synchronized (TransactionLeases.this) {
-                all = List.copyOf(waiting);
-            }
-            all.forEach(Receiving::takeSpare);
-        }
-
-        /** The body has the message only if the function returns, or if it takes the message from the exception. */
-        <T> T read(Message message, Function<Message, T> read) {
-            Receiving receiving;
-            synchronized (TransactionLeases.this) {
-                receiving = requireNonNull(offers.get(message.lease));
-                receiving.isWithheld = true;
-            }
-            T value;
-            try {
-                value = requireNonNull(read.apply(message));
-            } catch (Throwable failure) {
-                if (!DriftwoodException.isFailureOfACall(failure))
-                    throw new UnreadableMessageException(failure, receiving::handOver);
-                receiving.isRefused = true;
-                serveWaiting();
-                throw failure;
-            }
-            receiving.handOver();
-            return value;
         }
 
         void acknowledge(LeasedMessage<?> lease) {
@@ -209,27 +244,23 @@ final class TransactionLeases {
         }
 
         /**
-         * When the body has returned. A message can come between the body's last look and this, so a receive that the body has left
-         * open is an error whether or not one has. To release such a message instead could make the body's changes twice.
+         * When the body has returned. A thread that it has not waited for may get a message at any moment, so a receive that is still open
+         * is an error whether or not one has come.
          */
-        Collection<Access> acknowledgements(@Nullable Object bodysResult) {
+        Collection<Access> acknowledgements() {
             synchronized (TransactionLeases.this) {
+                if (openReceives > 0)
+                    throw new BadArgumentException(
+                            "a transaction's body returned while another thread was still receiving with it");
                 for (LeasedMessage<?> lease : callersOwn.values())
                     if (lease.released.get())
                         throw new LeaseEndedException("the message had been released before it was acknowledged");
-                List<Access> all = new ArrayList<>(callersOwn.keySet());
-                for (Receiving receiving : receives) {
-                    AwaitedFuture<Optional<Message>> result = receiving.result;
-                    boolean hasEnded = result.isDone();
-                    if (hasEnded && result.isCompletedExceptionally()) continue;
-                    if (!hasEnded || !result.isAwaited()) throw new BadArgumentException(NOT_AWAITED);
-                    HeldMessage message = receiving.message;
-                    if (message == null || receiving.hasDeclined() || receiving.isWithheld) continue;
-                    if (!receiving.wasSeen(bodysResult)) throw new BadArgumentException(NOT_SEEN);
-                    all.add(message.acknowledgement());
-                }
                 hasBodyEnded = true;
-                receives.forEach(Receiving::setAsideIfUnread);
+                List<Access> all = new ArrayList<>(callersOwn.keySet());
+                deliveries.forEach((acknowledgement, delivery) -> {
+                    if (delivery.state == State.TAKEN) all.add(acknowledgement);
+                    else if (delivery.state == State.WITHHELD) delivery.setAside();
+                });
                 return all;
             }
         }
@@ -239,10 +270,10 @@ final class TransactionLeases {
          * what a rival has done for that, so the failure counts only if these checks pass.
          */
         List<Access> giveUp() {
-            for (Receiving receiving : receives) receiving.result.cancel(false);
             synchronized (TransactionLeases.this) {
                 hasBodyEnded = true;
-                return Stream.concat(callersOwn.keySet().stream(), offers.keySet().stream())
+                for (Wait wait : List.copyOf(waiting)) wait.call.cancel(false);
+                return Stream.concat(callersOwn.keySet().stream(), deliveries.keySet().stream())
                         .<Access>map(Access.ExpectLease::new)
                         .toList();
             }
@@ -255,126 +286,65 @@ final class TransactionLeases {
             }
         }
 
-        private final class Receiving {
+        /** A leased message on its way to the body. */
+        private final class Delivery {
             private final HandleOwner from;
-            private final long channel;
-            private final ReceiveCall<List<HeldMessage>> call;
-            final AwaitedFuture<Optional<Message>> result = new AwaitedFuture<>(this::ended);
-            long untilNs;
-
-            @Nullable
-            HeldMessage message;
-
-            /** What its future was to be completed with. A cancel or a timeout can still come first. */
-            private Optional<Message> offer = Optional.empty();
-
-            /** Whether the body has yet to get the message from the typed layer. */
-            boolean isWithheld;
-
-            volatile boolean isRefused;
+            private final HeldMessage held;
+            private final Message message;
+            volatile State state = State.WITHHELD;
 
             /** Takes the message once the body has returned without it. */
             private @Nullable Supplier<Message> aside;
 
-            Receiving(HandleOwner from, long channel) {
-                this.channel = channel;
-                this.from = from;
-                call = new ReceiveCall.Leasing<>(from, messages -> messages);
-            }
-
-            void start(Ref channel, long waitNs) {
-                untilNs = engine.deadline(waitNs);
-                waiting.add(this);
-                setClock();
-                call.start(channel, termsFor(channel), waitNs, timeLeftNs()).whenDone((messages, failure) -> {
-                    if (failure != null) result.completeExceptionally(failure);
-                    else if (!keep(messages)) result.completeExceptionally(CallFuture.exception(HandleOwner.CLOSED));
-                    else if (!takeSpare()) result.complete(Optional.empty());
-                    if (failure == null && !messages.isEmpty() && message != messages.get(0)) serveWaiting();
-                });
-            }
-
-            /** The body may also have completed the future itself. */
-            boolean hasDeclined() {
-                return isRefused || result.hasEndedWithout(offer);
-            }
-
-            void setAsideIfUnread() {
-                HeldMessage unread = message;
-                if (unread == null || !isWithheld || hasDeclined()) return;
-                HandleOwner heir = engine == engine.first ? scope : from;
-                aside = setAside.computeIfAbsent(
-                        unread.acknowledgement(), lease -> new Receipt(from, unread).keepFor(timeLeftNs(), heir));
-            }
-
-            Message handOver() {
-                synchronized (TransactionLeases.this) {
-                    if (aside != null) return aside.get();
-                    if (isWithheld && hasBodyEnded) throw UnreadableMessageException.takenTooLate();
-                    isWithheld = false;
-                    return offer.orElseThrow();
-                }
-            }
-
-            boolean wasSeen(@Nullable Object bodysResult) {
-                return offer.orElseThrow().isRead
-                        || result.hasArrived(bodysResult)
-                        || ResultSearch.finds(offer.orElseThrow(), bodysResult);
-            }
-
-            private void ended() {
-                call.promise.cancel(false);
-                synchronized (TransactionLeases.this) {
-                    if (!waiting.isEmpty() && waiting.remove(this)) setClock();
-                    if (message == null || !hasDeclined()) return;
-                }
-                serveWaiting();
-            }
-
-            /** False if the transaction has let go of its leases. */
-            private boolean keep(List<HeldMessage> messages) {
-                synchronized (TransactionLeases.this) {
-                    if (from.isClosed()) return false;
-                    boolean isFirst = leased.isEmpty();
-                    if (messages.isEmpty()) return true;
-                    leased.addAll(messages);
-                    waiting.remove(this);
-                    setClock();
-                    if (isFirst) waiting.forEach(Receiving::cutShort);
-                    return true;
-                }
-            }
-
-            /** It takes the earliest, which need not be the one that its own request has brought. False if it has no message. */
-            private boolean takeSpare() {
-                Optional<Message> got;
-                synchronized (TransactionLeases.this) {
-                    if (message != null) return true;
-                    HeldMessage next = result.isDone() || from.isClosed() ? null : spare(channel);
-                    if (next == null) return false;
-                    got = give(next);
-                }
-                return result.complete(got);
-            }
-
-            private void cutShort() {
-                engine.afterUnrefused(timeLeftNs() / 2).whenDone((none, stopped) -> {
-                    if (stopped == null) result.complete(Optional.empty());
-                });
-            }
-
             /** The attempt holds what the message points to for itself, since its handles outlast the lease. */
-            Optional<Message> give(HeldMessage leasedMessage) {
-                message = leasedMessage;
-                offers.put(leasedMessage.acknowledgement(), this);
+            Delivery(HandleOwner from, HeldMessage held) {
+                this.from = from;
+                this.held = held;
                 engine.borrow(from);
                 engine.post(() -> {
-                    if (!engine.isReleased(from)) engine.program.holdEdges(owner.rootSet, leasedMessage.image(), 0);
+                    if (!engine.isReleased(from)) engine.program.holdEdges(owner.rootSet, held.image(), 0);
                     owner.answered();
                 });
-                offer = Optional.of(new Message(owner, leasedMessage));
-                return offer;
+                message = new Message(owner, held);
+            }
+
+            <T> T read(Function<Message, T> read) {
+                T value;
+                try {
+                    value = requireNonNull(read.apply(message));
+                } catch (Throwable failure) {
+                    if (!DriftwoodException.isFailureOfACall(failure))
+                        throw new UnreadableMessageException(failure, this::take);
+                    state = State.REFUSED;
+                    throw failure;
+                }
+                take();
+                return value;
+            }
+
+            private Message take() {
+                synchronized (TransactionLeases.this) {
+                    if (aside != null) return aside.get();
+                    if (state == State.WITHHELD && hasBodyEnded) throw UnreadableMessageException.takenTooLate();
+                    state = State.TAKEN;
+                    return message;
+                }
+            }
+
+            void setAside() {
+                HandleOwner heir = engine == engine.first ? scope : from;
+                aside = setAside.computeIfAbsent(
+                        held.acknowledgement(), lease -> new Receipt(from, held).keepFor(timeLeftNs(), heir));
             }
         }
+    }
+
+    private enum State {
+        /** It is being decoded, or could not be, and the body has not taken it from the exception. */
+        WITHHELD,
+        /** A read that its decoding needed was refused, so the next receive is given it again. */
+        REFUSED,
+        /** The body has it, so the commit acknowledges it. */
+        TAKEN
     }
 }

@@ -248,7 +248,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         @Override
         public void abandon(Throwable why) {
-            tx.end(false, null);
+            tx.end(false);
             settle(outcome, null, why);
         }
 
@@ -266,7 +266,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             Throwable thrown = unwrap(wrapped);
             ChangeSet changes;
             try {
-                changes = tx.end(thrown == null, value);
+                changes = tx.end(thrown == null);
             } catch (BadArgumentException | OutOfBoundsException | LeaseEndedException wrong) {
                 bodyEnded(null, wrong);
                 return;

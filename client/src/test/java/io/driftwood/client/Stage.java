@@ -57,6 +57,7 @@ final class Stage implements Loop {
     static final int FIRST_BLANK = 1000;
 
     final Driftwood heap;
+    final StagedCallers callers = new StagedCallers();
     final Set<Integer> down = new HashSet<>();
     /** Those that are down only to the client itself. What it sends them directly is lost, and the test never sees it. */
     final Set<Integer> reachableByRelay = new HashSet<>();
@@ -124,7 +125,7 @@ final class Stage implements Loop {
     }
 
     Stage(byte[] fence, Options options) {
-        var embedded = Driftwood.embed(options, this, networkOf(0), () -> isWoken = true);
+        var embedded = Driftwood.embed(options, this, networkOf(0), () -> isWoken = true, callers::block);
         loops.add(embedded.actor());
         turn();
         one(MessageType.GET_MAP);
@@ -286,7 +287,7 @@ final class Stage implements Loop {
     }
 
     void turn() {
-        for (boolean more = true; more; ) more = oneTurn();
+        for (boolean more = true; more; ) more = oneTurn() || callers.runOne();
     }
 
     /** Time passes, and the loop gets no turn. */

@@ -84,7 +84,7 @@ class FailedStepsTest {
             scope.setRoot(root, counter);
             var ended = new CompletableFuture<Boolean>();
             HeldLoop.failAfter(heap, step, delayNs, ended);
-            start(call, scope.async(), counter, other)
+            start(call, scope, counter, other)
                     .whenComplete((_, _) -> ended.complete(true))
                     .get(60, TimeUnit.SECONDS);
             return null;
@@ -93,7 +93,8 @@ class FailedStepsTest {
         }
     }
 
-    private static CompletableFuture<?> start(Call call, AsyncScope scope, Ref counter, Ref other) {
+    private static CompletableFuture<?> start(Call call, Scope blocking, Ref counter, Ref other) {
+        AsyncScope scope = blocking.async();
         return switch (call) {
             case PLAIN -> scope.getAndAdd(counter, 0, 1);
             case ON_ONE_SHARD -> scope.transact(tx -> increment(tx, counter));
@@ -102,7 +103,11 @@ class FailedStepsTest {
                 scope.transact(tx -> increment(tx, counter)
                         .thenRun(() -> tx.setRef(counter, 0, tx.create(Place.onShard(3), Draft.of()))));
             case RECEIVING ->
-                scope.transact(tx -> tx.receiveAsync(other, PATIENCE).thenRun(() -> tx.add(counter, 0, 1)));
+                CompletableFuture.supplyAsync(() -> blocking.transact(tx -> {
+                    tx.receive(other, PATIENCE);
+                    tx.add(counter, 0, 1);
+                    return true;
+                }));
         };
     }
 

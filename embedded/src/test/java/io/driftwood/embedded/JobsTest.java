@@ -241,19 +241,14 @@ class JobsTest {
     }
 
     @Test
-    void aMessageStaysIfAnotherFuturesStageThatWaitedForItTimesOut() throws Exception {
+    void aLeasedMessageStaysUnlessTheBodyAcknowledgesIt() throws Exception {
         scope.send(payments, new Paid(7));
-        scope.raw()
-                .async()
-                .transact(tx -> {
-                    var receive = tx.receiveAsync(payments, PATIENCE);
-                    var work = new CompletableFuture<Long>().thenAcceptBoth(receive, (_, _) -> {});
-                    // This stands for a timeout that comes after the message.
-                    var _ = receive.thenRun(() -> work.complete(null));
-                    return work;
-                })
-                .handle((_, _) -> true)
-                .join();
+        try (TypedScope brief = ownSchema.scope()) {
+            var async = brief.raw().async();
+            assertTrue(async.lease(payments, PATIENCE, PATIENCE)
+                    .thenCompose(job -> async.transact(_ -> CompletableFuture.completedFuture(job.isPresent())))
+                    .join());
+        }
         assertEquals(Optional.of(new Paid(7)), scope.receive(payments, Paid.class, Duration.ofSeconds(1)));
     }
 

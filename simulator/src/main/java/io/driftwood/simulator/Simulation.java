@@ -122,7 +122,7 @@ public final class Simulation {
         } catch (RuntimeException | AssertionError crash) {
             world.crashed(crash);
         } finally {
-            if (simulation.collections != null) simulation.collections.close();
+            simulation.workload.close();
             simulation.cluster.close();
             simulation.shadows.close();
         }

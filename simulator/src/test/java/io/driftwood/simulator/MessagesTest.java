@@ -19,23 +19,28 @@ import io.driftwood.client.Message;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Promise 10, one case at a time. The roots are on shard 1. */
 class MessagesTest extends ThreeNodeCase {
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
-    private final AsyncScope scope =
-            connectOnceOpen(Duration.ofSeconds(5)).scope().async();
+    private final Driftwood heap = connectOnceOpen(Duration.ofSeconds(5));
+    private final Scope blocking = heap.scope();
+    private final AsyncScope scope = blocking.async();
     private final Ref jobs = await(scope.openChannel(Place.onShard(2), 10));
 
     MessagesTest() {
@@ -66,6 +71,15 @@ class MessagesTest extends ThreeNodeCase {
             body.accept(tx);
             return completedFuture(true);
         });
+    }
+
+    /** A transaction that receives a job, on a thread of its own. */
+    private <T> CompletableFuture<T> work(BiFunction<Transaction, Message, T> body) {
+        return onAThread(tx -> body.apply(tx, tx.receive(jobs, MINUTE).orElseThrow()));
+    }
+
+    private <T> CompletableFuture<T> onAThread(Function<Transaction, T> body) {
+        return callersOf(heap).call(new SeededRandom(1), () -> blocking.transact(body));
     }
 
     @Test
@@ -121,7 +135,7 @@ class MessagesTest extends ThreeNodeCase {
     @Test
     void theMessageOfAWorkerThatHangsInATransactionIsBackSoonAfterItsDeadline() {
         send(jobs, 1);
-        var _ = scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenCompose(_ -> new CompletableFuture<>()));
+        var _ = work((tx, _) -> tx.await(new CompletableFuture<>()));
         world.runFor(5 * SECOND);
         assertEquals(List.of(), drain(jobs));
         world.runFor(2100 * MS);
@@ -133,7 +147,10 @@ class MessagesTest extends ThreeNodeCase {
         Ref paid = await(scope.allocate(Place.onShard(3), Draft.of().longs(0)));
         send(jobs, 1);
         var late = await(scope.lease(jobs, Duration.ofMillis(50), MINUTE)).orElseThrow();
-        var _ = await(scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenRun(() -> tx.setLong(paid, 0, 1))));
+        var _ = await(work((tx, job) -> {
+            tx.setLong(paid, 0, 1);
+            return job;
+        }));
         assertInstanceOf(LeaseEndedException.class, failureOfPaying(paid, late));
 
         send(jobs, 2);
@@ -155,13 +172,13 @@ class MessagesTest extends ThreeNodeCase {
         for (int shard = 3; shard >= 1; shard--) outs.add(await(scope.openChannel(Place.onShard(shard), 10)));
         Ref tally = await(scope.allocate(Place.onShard(2), Draft.of().longs(0)));
         send(jobs, 7, 8);
-        await(scope.transact(tx -> tx.getRootAsync("jobs")
-                .thenCompose(found -> tx.receiveAsync(requireNonNull(found), MINUTE))
-                .thenAccept(job -> {
-                    long number = job.orElseThrow().view().getLong(0);
-                    tx.setLong(tally, 0, number);
-                    for (Ref out : outs) tx.send(out, Draft.of().longs(number).refs(tx.create(Draft.of())));
-                })));
+        await(onAThread(tx -> {
+            Message job = tx.receive(requireNonNull(tx.getRoot("jobs")), MINUTE).orElseThrow();
+            long number = job.view().getLong(0);
+            tx.setLong(tally, 0, number);
+            for (Ref out : outs) tx.send(out, Draft.of().longs(number).refs(tx.create(Draft.of())));
+            return true;
+        }));
         for (Ref out : outs) send(out, 9);
         for (Ref out : outs) assertEquals(List.of("7", "9"), drain(out));
         assertEquals(List.of("8"), drain(jobs));
@@ -174,10 +191,11 @@ class MessagesTest extends ThreeNodeCase {
         Ref full = await(scope.openChannel(Place.onShard(3), 1));
         send(full, 1);
         send(jobs, 2);
-        var refused = scope.transact(tx -> tx.receiveAsync(jobs, MINUTE).thenAccept(job -> {
-            tx.send(roomy, job.orElseThrow().asDraft());
-            tx.send(full, job.orElseThrow().asDraft());
-        }));
+        var refused = work((tx, job) -> {
+            tx.send(roomy, job.asDraft());
+            tx.send(full, job.asDraft());
+            return true;
+        });
         assertInstanceOf(ChannelFullException.class, await(refused.handle((_, failure) -> failure)));
         assertEquals(List.of(List.of(), List.of("1"), List.of("2*")), List.of(drain(roomy), drain(full), drain(jobs)));
     }
@@ -278,14 +296,13 @@ class MessagesTest extends ThreeNodeCase {
         Ref order = await(scope.allocate(Place.onShard(3), Draft.of().refs((Ref) null)));
         Ref feed = await(scope.openChannel(Place.onShard(1), 10));
         send(jobs, 1);
-        Ref plan = await(scope.transact(tx -> tx.receiveAsync(jobs, MINUTE)
-                .thenCompose(_ -> tx.readAsync(order, ReadPath.NONE))
-                .thenApply(_ -> {
-                    tx.send(feed, Draft.of());
-                    Ref made = tx.create(Draft.of());
-                    tx.setRef(order, 0, made);
-                    return made;
-                })));
+        Ref plan = await(work((tx, _) -> {
+            tx.read(order);
+            tx.send(feed, Draft.of());
+            Ref made = tx.create(Draft.of());
+            tx.setRef(order, 0, made);
+            return made;
+        }));
         assertEquals(3, plan.homeShard());
     }
 }

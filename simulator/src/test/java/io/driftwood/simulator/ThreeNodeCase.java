@@ -1,6 +1,7 @@
 package io.driftwood.simulator;
 
 import static io.driftwood.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,12 +11,15 @@ import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.BlockingCallers;
 import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +31,7 @@ abstract class ThreeNodeCase {
     final ShadowShards shadows;
     final Cluster cluster;
     private final SeededRandom random = new SeededRandom(1);
+    private final Map<Driftwood, BlockingCallers> callers = new LinkedHashMap<>();
     private int programs;
 
     ThreeNodeCase(Tuning tuning, long latencyNs) {
@@ -48,13 +53,21 @@ abstract class ThreeNodeCase {
     private Driftwood connect(Options options) {
         SimulatedProcess process =
                 net.addHost("program-" + ++programs, Link.Role.PROGRAM).start(random.split());
-        var embedded = Driftwood.embed(options, process, process, process::wake);
+        var threads = new BlockingCallers(world, process);
+        var embedded = Driftwood.embed(options, process, process, process::wake, threads::block);
         process.begin(embedded.actor(), () -> {});
-        return await(embedded.connected());
+        Driftwood heap = await(embedded.connected());
+        callers.put(heap, threads);
+        return heap;
+    }
+
+    final BlockingCallers callersOf(Driftwood heap) {
+        return requireNonNull(callers.get(heap));
     }
 
     @AfterEach
     final void close() {
+        callers.values().forEach(BlockingCallers::close);
         cluster.close();
         shadows.close();
         assertNull(world.violation());

@@ -16,7 +16,7 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /** The programs of a run of collections, and its verdicts. Each program that ends is replaced. */
-public final class CollectionsWorkload implements AutoCloseable {
+public final class CollectionsWorkload {
     private static final long ROLL_CALL_NS = 200 * MS;
 
     private final World world;
@@ -128,11 +128,6 @@ public final class CollectionsWorkload implements AutoCloseable {
             world.fail(
                     "the heap has other records than the collections show",
                     records + ", and the last reading found " + books.audited.size());
-    }
-
-    @Override
-    public void close() {
-        for (Player player : players) player.program.callers().close();
     }
 
     @Override

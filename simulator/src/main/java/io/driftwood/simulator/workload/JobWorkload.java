@@ -7,6 +7,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Message;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.simulator.check.MessageHistory.Delivery;
@@ -29,9 +30,13 @@ import org.jspecify.annotations.Nullable;
  * Transactions that receive a message (T2). Each writes its attempt's number in a logbook on some shard, and may read a root and
  * send to channels. So the logbook says in the end exactly which attempts have committed, even of those whose programs died,
  * and each must have taken its message and sent its own.
+ *
+ * <p>A job either blocks in {@code tx.receive}, on a thread of its own, or leases its message first and has the transaction acknowledge it.
  */
 final class JobWorkload {
     private static final String LOGBOOK = "logbook";
+
+    private static final Duration LEASE = Duration.ofSeconds(5);
 
     private final World world;
     private final RootedFixtures fixtures;
@@ -91,7 +96,8 @@ final class JobWorkload {
             this.ref = ref;
             this.logbook = logbook;
             this.wait = wait;
-            call = new WorkloadCall<>("do a job", scope -> scope.async().transact(this::attempt), ref, logbook);
+            call = new WorkloadCall<>(
+                    "do a job", program.random.chance(70) ? this::receive : this::lease, ref, logbook);
         }
 
         void start() {
@@ -104,24 +110,51 @@ final class JobWorkload {
             latest = null;
         }
 
-        private CompletableFuture<Boolean> attempt(Transaction tx) {
-            if (call.attempts++ > 0) endAttempt(false);
+        private CompletableFuture<Boolean> receive(Scope scope) {
+            return program.callers().call(program.random.split(), () -> scope.transact(this::receiveAndWork));
+        }
+
+        private boolean receiveAndWork(Transaction tx) {
+            beginAttempt();
             long began = channel.history.now();
             if (first == null) leasedByNs = world.nowNs();
-            return tx.receiveAsync(ref, wait).thenCompose(got -> {
-                checkIsTheSame(got);
+            Optional<Message> got = tx.receive(ref, wait);
+            checkIsTheSame(got);
+            if (got.isPresent()) return tx.await(work(tx, got.get(), note(got.get(), began)));
+            channel.history.foundNothing(began);
+            return false;
+        }
+
+        private CompletableFuture<Boolean> lease(Scope scope) {
+            long began = channel.history.now();
+            return scope.async().lease(ref, LEASE, wait).thenCompose(got -> {
                 if (got.isEmpty()) {
                     channel.history.foundNothing(began);
                     return completedFuture(false);
                 }
-                program.read(call, got.get().ref(0));
-                Delivery delivery = channel.noteDelivery(got.get(), this, began);
-                CompletableFuture<?> root =
-                        program.random.chance(30) ? tx.getRootAsync(LOGBOOK) : completedFuture(true);
-                return root.thenCompose(_ -> tx.readAsync(logbook, ReadPath.NONE))
-                        .thenCompose(
-                                book -> program.dawdle(20 * MS).thenApply(_ -> write(tx, book, got.get(), delivery)));
+                Message message = got.get().message();
+                Delivery delivery = note(message, began);
+                return scope.async().transact(tx -> {
+                    beginAttempt();
+                    tx.acknowledge(got.get());
+                    return work(tx, message, delivery);
+                });
             });
+        }
+
+        private void beginAttempt() {
+            if (call.attempts++ > 0) endAttempt(false);
+        }
+
+        private Delivery note(Message message, long began) {
+            program.read(call, message.ref(0));
+            return channel.noteDelivery(message, this, began);
+        }
+
+        private CompletableFuture<Boolean> work(Transaction tx, Message message, Delivery delivery) {
+            CompletableFuture<?> root = program.random.chance(30) ? tx.getRootAsync(LOGBOOK) : completedFuture(true);
+            return root.thenCompose(_ -> tx.readAsync(logbook, ReadPath.NONE))
+                    .thenCompose(book -> program.dawdle(20 * MS).thenApply(_ -> write(tx, book, message, delivery)));
         }
 
         /** A transaction's lease lasts for over a second, whatever its deadline. */

@@ -30,7 +30,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The programs of one run. Each that ends is replaced. */
-public final class Workload implements ExternalRoots {
+public final class Workload implements ExternalRoots, AutoCloseable {
     private static final long ROLL_CALL_NS = 200 * MS;
     private static final int PLANS_PERCENT = 30;
     public static final int LONG_LEASE_MS = 600_000;
@@ -216,6 +216,12 @@ public final class Workload implements ExternalRoots {
     /** Of the calls that have ended since this was last asked. */
     public long takeLongestCallNs() {
         return context.takeLongestCallNs();
+    }
+
+    /** Ends the programs' threads, once the run is over. */
+    @Override
+    public void close() {
+        for (SimulatedProgram program : programs) program.callers().close();
     }
 
     /** No more calls are begun, and no more programs. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,20 @@ public final class BlockingCallers implements AutoCloseable {
         strands.add(strand);
         strand.thread.start();
         strand.wakeSoon();
+    }
+
+    /** Makes a blocking call on a thread of its own. The future completes on the world's thread, as that of any other call does. */
+    public <T> CompletableFuture<T> call(SeededRandom random, Supplier<T> call) {
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        start(random, () -> {
+            try {
+                T value = call.get();
+                process.schedule(0, () -> outcome.complete(value));
+            } catch (RuntimeException failure) {
+                process.schedule(0, () -> outcome.completeExceptionally(failure));
+            }
+        });
+        return outcome;
     }
 
     private void wake(Strand strand) {
