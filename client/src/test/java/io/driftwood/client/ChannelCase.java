@@ -12,9 +12,11 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RequestKind;
+import io.driftwood.wire.RequestPlace;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,14 @@ abstract class ChannelCase {
 
     static int numberOf(CompletableFuture<Optional<Message>> receive) {
         return Refs.slot(result(receive).orElseThrow().view().getId(0));
+    }
+
+    /** The request itself, without the name of the one that it stays behind. */
+    static byte[] withoutPlace(byte[] request) {
+        Reader in = Reader.of(request);
+        if (RequestKind.read(in) != RequestKind.BEHIND) return request;
+        RequestPlace.read(in);
+        return Arrays.copyOfRange(request, in.position(), request.length);
     }
 
     /** Each request's first operation, and the message that it acknowledges or releases. */

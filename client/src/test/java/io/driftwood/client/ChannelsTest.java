@@ -80,7 +80,7 @@ class ChannelsTest {
         List<Integer> delivered = new ArrayList<>();
         for (int ms = 0; ms < 20; ms++, stage.pass(1)) {
             for (Sent write : stage.take(MessageType.WRITE)) {
-                for (byte[] request : write.requests()) delivered.add((int) request[13]);
+                delivered.addAll(numbersIn(write));
                 stage.reply(
                         write, write.requests().stream().map(request -> ok()).toArray(Writer[]::new));
             }
@@ -247,6 +247,7 @@ class ChannelsTest {
     private static List<Integer> numbersIn(Sent write) {
         return write.requests().stream()
                 .filter(request -> !Stage.isLease(request))
+                .map(ChannelCase::withoutPlace)
                 .map(request -> (int) request[request[0] == RequestKind.COMMIT.code() ? request.length - 1 : 13])
                 .toList();
     }

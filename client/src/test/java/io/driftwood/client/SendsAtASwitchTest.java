@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 class SendsAtASwitchTest extends ChannelCase {
     @Test
     void aSendWhoseFormTheShardDoesNotKnowYetGoesAgain() {
-        stage.protocol = RequestPlace.SINCE_PROTOCOL;
         stage.openShards(4);
         var first = scope.async().send(channel, Draft.of());
         var second = scope.async().send(channel, Draft.of());

@@ -124,7 +124,6 @@ class UnseenMessagesTest extends ChannelCase {
     }
 
     private void leaveUnread() {
-        stage.protocol = 10;
         stage.openShards(4);
         assertFalse(rejectIn(scope).mayHaveTakenEffect());
         stage.pass(5000);
@@ -196,7 +195,6 @@ class UnseenMessagesTest extends ChannelCase {
 
     @Test
     void oneThatHasGotToTheEndOfItsChannelKeepsItFromOthersNoLonger() {
-        stage.protocol = 10;
         stage.openShards(4);
         assertFalse(rejectIn(scope).mayHaveTakenEffect());
         var poll = scope.async().receive(channel, Duration.ZERO);

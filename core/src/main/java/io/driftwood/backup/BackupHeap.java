@@ -19,6 +19,7 @@ import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AnswerMessage;
 import io.driftwood.wire.message.AskMessage;
@@ -64,7 +65,8 @@ public final class BackupHeap implements Actor {
         int[] here = {MemoryLog.NODE};
         ClusterMap map = manifest.map();
         context.routes()
-                .update(map.withNodes(List.of(new NodeEntry(MemoryLog.NODE, ADDRESS, "backup")), MemoryLog.NODE)
+                .update(map.withProtocol(Math.max(VersionRange.SPOKEN.oldest(), map.protocol()))
+                        .withNodes(List.of(new NodeEntry(MemoryLog.NODE, ADDRESS, "backup")), MemoryLog.NODE)
                         .withDirectory(new ShardEntry(Refs.DIRECTORY, here, true, 0))
                         .withShards(
                                 manifest.shards().stream()

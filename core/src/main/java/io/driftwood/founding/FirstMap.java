@@ -7,6 +7,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Site;
+import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -118,9 +119,9 @@ final class FirstMap {
                 .withShards(
                         List.copyOf(groups.tailMap(Refs.DIRECTORY + 1).values()),
                         Math.max(former.highestShard(), groups.lastKey()));
-        // A backup may be older than any version that is still spoken.
+        // A backup may be older than any version that is still spoken. Its shards then switch as the founding begins.
         return map.withAncestry(ancestry(map.rootShard()))
-                .withProtocol(Math.max(map.protocol(), former.protocol()))
+                .withProtocol(Math.max(VersionRange.SPOKEN.oldest(), former.protocol()))
                 .withFormer(true);
     }
 

@@ -84,10 +84,7 @@ public final class FoundingDriver {
             found = Findings.ofPrune(found.pruned() - now.findings().pruned());
         FoundingPhase phase = switch (now.phase()) {
             case DROP -> FoundingPhase.SETTLE;
-            case SETTLE -> {
-                if (!directory.map().ancestry().hasLoss()) yield FoundingPhase.SURVEY;
-                yield directory.map().protocol() >= 10 ? FoundingPhase.RELINK : FoundingPhase.PRUNE;
-            }
+            case SETTLE -> directory.map().ancestry().hasLoss() ? FoundingPhase.RELINK : FoundingPhase.SURVEY;
             case RELINK -> FoundingPhase.RELINK_OLDER;
             case RELINK_OLDER -> FoundingPhase.PRUNE;
             // A forwarder may have led to one that has only just been freed.

@@ -68,6 +68,8 @@ final class FoundingSteps {
 
     private void propose(StepMessage asked) {
         if (asked.step() <= proposedStep) return;
+        // U3. The former log has been replayed in its own version. Every step is taken in the new cluster's.
+        if (state.protocol < map().protocol() && !log.addProtocol(map().protocol())) return;
         BitSet shards = new BitSet();
         for (ClusterMap.ShardEntry shard : map().shards()) shards.set(shard.id(), shard.open());
         Writer body = new Writer().i64(map().cluster());

@@ -210,6 +210,11 @@ final class ProposalBatcher implements GcLog {
         proposed++;
     }
 
+    /** U3. Returns whether there was room for the record that puts this version of the protocol in force. */
+    boolean addProtocol(int version) {
+        return add(RecordKind.PROTOCOL, Reader.of(new Writer().u16(version).toArray()), Priority.SYSTEM);
+    }
+
     @Override
     public void afterApply(Runnable task) {
         long last = proposed + closed.size() + (isEmpty() ? 0 : 1);

@@ -19,6 +19,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.ConvoyMessage;
@@ -247,11 +248,11 @@ final class ShardLeader {
     /** U3. If there is no room, the next turn tries again. */
     private void logProtocol(int version) {
         ClusterMap map = routes.map();
-        if (map.hasFormer() && state.heap.slotCount() == 0 && state.founding.stepIn(map.cluster()) == 0)
+        boolean isNew = loggedProtocol == VersionRange.FIRST && state.heap.slotCount() == 0;
+        if (map.hasFormer() && isNew && state.founding.stepIn(map.cluster()) == 0)
             if (!log.add(
                     RecordKind.ADDED, Reader.of(new Writer().i64(map.cluster()).toArray()), Priority.SYSTEM)) return;
-        if (log.add(RecordKind.PROTOCOL, Reader.of(new Writer().u16(version).toArray()), Priority.SYSTEM))
-            loggedProtocol = version;
+        if (state.protocol >= version || log.addProtocol(version)) loggedProtocol = version;
     }
 
     /** M2. If there is no room, the next turn tries again. */

@@ -81,6 +81,8 @@ class FoundingDriverTest implements FoundingDriver.Directory {
     @Test
     void pruningIsRepeatedUntilARoundFreesNothing() {
         finish(Findings.NONE, Findings.NONE);
+        assertEquals(FoundingPhase.RELINK, finish(Findings.NONE, Findings.NONE));
+        assertEquals(FoundingPhase.RELINK_OLDER, finish(Findings.NONE, Findings.NONE));
         assertEquals(FoundingPhase.PRUNE, finish(Findings.NONE, Findings.NONE));
         assertEquals(FoundingPhase.PRUNE, finish(Findings.ofPrune(3), Findings.ofPrune(0)));
         driver = newTerm();

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.storage.StorageException;
+import io.driftwood.wire.VersionRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,6 +32,9 @@ class GoldenDiskTest {
 
     private static final int VERSION = currentVersion();
 
+    /** In the last release's protocol. The one after it may still change. */
+    private static final Path CURRENT = sample(VERSION, VersionRange.SPOKEN.oldest());
+
     /** The formats that releases have had. */
     private static final List<Integer> RELEASED = List.of(2, 3, 7);
 
@@ -45,25 +49,49 @@ class GoldenDiskTest {
         return GOLDEN.resolve("disk").resolve("v" + version);
     }
 
+    private static Path sample(int version, int protocol) {
+        return protocol == VersionRange.FIRST
+                ? sample(version)
+                : GOLDEN.resolve("disk").resolve("v" + version + "-protocol-" + protocol);
+    }
+
     /** Only tools/golden sets the property. */
     @BeforeAll
     static void writeIfAskedAndMissing() throws IOException {
-        if (System.getProperty("golden") != null && !Files.exists(sample(VERSION))) write();
+        if (System.getProperty("golden") != null && !Files.exists(CURRENT)) write();
     }
 
     @Test
     void theCurrentVersionGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
-        assertTrue(Files.exists(sample(VERSION)), "disk version " + VERSION + " has no sample: run tools/golden");
-        replay(VERSION);
+        assertTrue(Files.exists(CURRENT), CURRENT + " is missing: run tools/golden");
+        replay(CURRENT, VersionRange.SPOKEN);
     }
 
-    private static void replay(int version) throws IOException {
+    /** No node runs in that protocol any more, but a backup or an idle shard may have its entries and checkpoints. */
+    @Test
+    void soDoesWhatWasWrittenInTheFirstProtocol() throws IOException {
+        replay(sample(8), new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest()));
+    }
+
+    @Test
+    void aClusterThatIsStillOnTheFirstProtocolIsToldWhatToDoAndLeftAlone() throws IOException {
         try (TestCluster cluster = new TestCluster(2)) {
-            for (String node : SEEDS) cluster.giveFiles(node, read(version, node));
+            cluster.giveFiles("n1", read(sample(8), "n1"));
+            String why = String.valueOf(assertThrows(IllegalArgumentException.class, () -> cluster.start("n1"))
+                    .getMessage());
+            assertTrue(why.contains("release 0.1.0") && why.contains("finish-upgrade"), why);
+            cluster.run(1000 * MS);
+            assertEquals(asText(read(sample(8), "n1")), asText(cluster.files("n1")));
+        }
+    }
+
+    private static void replay(Path sample, VersionRange spoken) throws IOException {
+        try (TestCluster cluster = new TestCluster(2)) {
+            cluster.versions = spoken;
+            for (String node : SEEDS) cluster.giveFiles(node, read(sample, node));
             SEEDS.forEach(cluster::start);
             cluster.awaitSettled(3);
-            for (String half : HALVES)
-                new Conversation(cluster).play(Files.readString(sample(version).resolve(half + ".txt")));
+            for (String half : HALVES) new Conversation(cluster).play(Files.readString(sample.resolve(half + ".txt")));
         }
     }
 
@@ -71,20 +99,20 @@ class GoldenDiskTest {
     void everyEarlierVersionIsRefusedAndLeftAlone() throws IOException {
         for (int version : RELEASED) {
             try (TestCluster cluster = new TestCluster(2)) {
-                cluster.giveFiles("n1", read(version, "n1"));
+                cluster.giveFiles("n1", read(sample(version), "n1"));
                 String why = String.valueOf(assertThrows(StorageException.class, () -> cluster.start("n1"))
                         .getMessage());
                 assertTrue(why.contains("format " + version) && why.contains("format " + VERSION), why);
                 assertTrue(why.contains("driftwood convert"), why);
                 cluster.run(1000 * MS);
-                assertEquals(asText(read(version, "n1")), asText(cluster.files("n1")));
+                assertEquals(asText(read(sample(version), "n1")), asText(cluster.files("n1")));
             }
         }
     }
 
-    private static Map<String, byte[]> read(int version, String node) throws IOException {
+    private static Map<String, byte[]> read(Path sample, String node) throws IOException {
         Map<String, byte[]> files = new TreeMap<>();
-        try (Stream<Path> paths = Files.list(sample(version).resolve(node))) {
+        try (Stream<Path> paths = Files.list(sample.resolve(node))) {
             for (Path path : paths.toList()) files.put(path.getFileName().toString(), Files.readAllBytes(path));
         }
         return files;
@@ -97,7 +125,8 @@ class GoldenDiskTest {
     }
 
     private static void write() throws IOException {
-        try (TestCluster cluster = TestCluster.of(3)) {
+        int protocol = VersionRange.SPOKEN.oldest();
+        try (TestCluster cluster = TestCluster.of(3, new VersionRange(protocol, protocol))) {
             Conversation program = GoldenScripts.join(cluster);
             var checkpointed = GoldenScripts.operate(program, HALVES.get(0), 0);
             GoldenScripts.causeCheckpoint(cluster, program);
@@ -109,7 +138,7 @@ class GoldenDiskTest {
             }
 
             for (String node : SEEDS) {
-                Path directory = Files.createDirectories(sample(VERSION).resolve(node));
+                Path directory = Files.createDirectories(CURRENT.resolve(node));
                 for (var file : cluster.files(node).entrySet())
                     Files.write(directory.resolve(file.getKey()), file.getValue());
             }
@@ -133,6 +162,6 @@ class GoldenDiskTest {
         StringBuilder text = new StringBuilder("# What these directories must answer. Written by tools/golden.\n\n");
         new TreeMap<>(variables).forEach((name, value) -> text.append("let " + name + " " + value + "\n"));
         for (String name : scripts) text.append('\n').append(script(name));
-        Files.writeString(sample(VERSION).resolve(half + ".txt"), text);
+        Files.writeString(CURRENT.resolve(half + ".txt"), text);
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** T2: a request that is to run only if an earlier one has. */
 class BehindTest {
-    private final Rig rig = new Rig(1 << 20);
+    private final Rig rig = new Rig(1 << 20).onFirstProtocol();
     private final long counter = rig.allocate();
 
     @AfterEach

@@ -293,6 +293,7 @@ class BudgetTest {
 
     @Test
     void aMigrationThatIsStuckBoundsThoseThatItsDestinationRemembers() {
+        rig.onFirstProtocol(); // In later versions a move that waits for its birthplace is past being saved.
         rig.openShards(3);
         Writer stuck = new Writer().code(Op.MIGRATE).i64(rig.allocate());
         rig.results(stuck.i64(Refs.of(3, 0, 1)).u16(Rig.OTHER_SHARD));

@@ -21,7 +21,7 @@ class ChargedWorkTest {
     private static final int ROUNDS = 100;
     private static final int ROWS = 500;
 
-    private final Rig rig = new Rig(1 << 20);
+    private final Rig rig = new Rig(1 << 20).onFirstProtocol();
     private final long object = rig.allocate();
 
     @AfterEach

@@ -254,6 +254,7 @@ class CommitRacesTest {
 
     @Test
     void x5LocksAreBoundedAndAPrepareOverTheBoundLeavesNone() {
+        rig.onFirstProtocol(); // Later versions keep a home to its share, and there is only one here.
         long[] objects = LongStream.generate(rig::allocate).limit(128).toArray();
         int prepares = Limit.LOCKS.max() / objects.length;
         for (int i = 1; i < prepares; i++) rig.results(prepareToRead(i, objects));
@@ -266,6 +267,7 @@ class CommitRacesTest {
 
     @Test
     void x5PreparedTransactionsAreBounded() {
+        rig.onFirstProtocol(); // Later versions keep a home to its share, and there is only one here.
         long object = rig.allocate();
         while (number < Limit.PREPARED_TRANSACTIONS.max()) rig.results(prepareToRead(++number, object));
         assertBusy(Limit.PREPARED_TRANSACTIONS, prepareToRead(++number, object));

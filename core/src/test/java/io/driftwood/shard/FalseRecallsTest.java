@@ -18,9 +18,8 @@ class FalseRecallsTest {
     private final long map = roots.allocate();
 
     @BeforeEach
-    void upgrade() {
-        roots.switchTo(ShardSettings.SINCE_PROTOCOL);
-        other.switchTo(ShardSettings.SINCE_PROTOCOL);
+    void begin() {
+        other.settle();
         roots.setRoot(map);
     }
 

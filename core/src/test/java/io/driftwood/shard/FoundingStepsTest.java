@@ -16,6 +16,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProbeAckMessage;
@@ -89,6 +90,24 @@ class FoundingStepsTest {
         return new Writer()
                 .code(Op.ALLOCATE)
                 .i64(ObjectLayout.header(ObjectLayout.FIRST_DECLARED_TYPE + line, 0, 0, 0));
+    }
+
+    /** H9: the first step skips generations only in the later version. */
+    @Test
+    void aLogOfTheFirstProtocolIsRaisedBeforeTheFirstStep() {
+        rig.onFirstProtocol();
+        long object = rig.allocate();
+        ClusterMap map = rig.context.routes().map();
+        rig.context
+                .routes()
+                .update(map.withVersion(map.version() + 1)
+                        .withProtocol(VersionRange.SPOKEN.oldest())
+                        .withAncestry(new Ancestry(0, 0, 0, true, new int[0], new int[0])));
+        rig.failOver();
+        assertEquals(VersionRange.FIRST, rig.follower.protocol());
+        take(FoundingPhase.DROP);
+        assertEquals(VersionRange.SPOKEN.oldest(), rig.follower.protocol());
+        assertTrue(rig.follower.contains(object));
     }
 
     @Test

@@ -85,7 +85,7 @@ final class FuzzRun implements ShardObserver {
         this.random = new SplittableRandom(seed);
         this.counts = counts;
         long limitBytes = 2048L << random.nextInt(7);
-        this.rig = new Rig(limitBytes);
+        this.rig = new Rig(limitBytes).onFirstProtocol();
         this.model = new ShardModel(limitBytes);
         this.requests = new HostileRequests(random, model);
         rig.leaderObserver = this;

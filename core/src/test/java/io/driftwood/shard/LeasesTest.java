@@ -31,7 +31,7 @@ class LeasesTest {
     private static final int THIRD = 3;
     private static final long TRANSACTION = 9;
 
-    private final Rig rig = new Rig(64 << 20);
+    private final Rig rig = new Rig(64 << 20).onFirstProtocol();
     private final long[] lastWrite = new long[THIRD + 1];
     private final long channel =
             results(RIVAL, new Writer().code(Op.OPEN_CHANNEL).i32(100_000)).i64();

@@ -20,7 +20,7 @@ class OnlyTheLogDecidesTest {
     void aFollowerWithALargerSatbBoundGivesUpTheCycleWithItsLeader() {
         var tight = new CollectorSettings(
                 1 << 16, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 16, 1 << 12, 24, 64, 1_000_000_000L);
-        try (Rig rig = new Rig(1 << 20, tight)) {
+        try (Rig rig = new Rig(1 << 20, tight).onFirstProtocol()) {
             ShardContext own = rig.context;
             rig.follower.close();
             rig.follower = rig.newMember(new ShardContext(
@@ -44,7 +44,7 @@ class OnlyTheLogDecidesTest {
 
     @Test
     void aRecordedErrorTakesTheSameRoomWhateverItsWords() {
-        try (Rig rig = new Rig(1 << 20)) {
+        try (Rig rig = new Rig(1 << 20).onFirstProtocol()) {
             rig.switchTo(ShardSettings.SINCE_PROTOCOL);
             Reader one = rig.write(new Writer().code(Op.OPEN_CHANNEL).i32(0));
             Reader other = rig.write(new Writer().code(Op.PUTS));

@@ -20,7 +20,7 @@ class PreparedPinsTest {
     /** About a millisecond's worth. */
     private static final int MAX_SORTED_AT_ONCE = 1 << 16;
 
-    private final Rig rig = new Rig(1 << 30);
+    private final Rig rig = new Rig(1 << 30).onFirstProtocol();
 
     @AfterEach
     void close() {

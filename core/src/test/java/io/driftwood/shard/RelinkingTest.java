@@ -42,7 +42,7 @@ class RelinkingTest {
     private static final int[] THIS = {Rig.SHARD};
     private static final int[] OTHER = {Rig.OTHER_SHARD};
 
-    private final Rig rig = new Rig(64 << 20);
+    private final Rig rig = new Rig(64 << 20).onFirstProtocol();
     private int step;
 
     @AfterEach

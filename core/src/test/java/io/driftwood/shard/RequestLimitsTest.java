@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** What only a hand-made request can meet, or a running cluster passes too quickly to show. */
 class RequestLimitsTest {
-    private final Rig rig = new Rig(4 << 20);
+    private final Rig rig = new Rig(4 << 20).onFirstProtocol();
 
     @AfterEach
     void close() {

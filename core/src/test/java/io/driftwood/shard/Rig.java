@@ -77,7 +77,7 @@ final class Rig implements AutoCloseable {
                 new OnlyOfLeader(),
                 budget,
                 new TurnBudget(),
-                new VersionRange(VersionRange.FIRST, ShardSettings.SINCE_PROTOCOL),
+                new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest()),
                 _ -> nodeTableBytes,
                 () -> 7);
         leader = newMember();
@@ -102,8 +102,16 @@ final class Rig implements AutoCloseable {
         List<ClusterMap.ShardEntry> shards = new ArrayList<>();
         for (int id = 1; id <= last; id++)
             shards.add(new ClusterMap.ShardEntry(id, nodes, true, routes.limitBytes(SHARD)));
-        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), nodes, shards, SHARD));
+        routes.update(
+                new ClusterMap(1, map.version() + 1, map.nodes(), nodes, shards, SHARD).withProtocol(map.protocol()));
         failOver();
+    }
+
+    /** Has it begin as the oldest logs do, which a founding replays. Call it first. */
+    Rig onFirstProtocol() {
+        ClusterMap map = routes.map();
+        routes.update(map.withProtocol(VersionRange.FIRST).withVersion(map.version() + 1));
+        return this;
     }
 
     /** Finishes an upgrade to that version. */
@@ -129,7 +137,8 @@ final class Rig implements AutoCloseable {
         List<ClusterMap.ShardEntry> shards = map.shards().stream()
                 .map(shard -> new ClusterMap.ShardEntry(shard.id(), shard.nodes(), true, bytes))
                 .toList();
-        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), map.directory(), shards, SHARD));
+        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), map.directory(), shards, SHARD)
+                .withProtocol(map.protocol()));
     }
 
     Shard newMember() {

@@ -24,7 +24,7 @@ class RootProtectionTest {
     private static final int KEEP_MS = 60_000;
     private static final long FIRST = object(0);
 
-    private final Rig rig = new Rig(1 << 30);
+    private final Rig rig = new Rig(1 << 30).onFirstProtocol();
     private final List<String> refusals = new ArrayList<>();
     private final List<RootsStatus> answers = new ArrayList<>();
 

@@ -21,7 +21,7 @@ class SparseWordsTest {
     private static final int LIMIT_BYTES = 32 << 20;
     private static final int LARGE_BYTES = 100_000;
 
-    private final Rig rig = new Rig(LIMIT_BYTES);
+    private final Rig rig = new Rig(LIMIT_BYTES).onFirstProtocol();
 
     @AfterEach
     void close() {

@@ -29,7 +29,7 @@ class TableSpaceTest {
     private static final int SHARE_BYTES = 24 << 10;
     private static final int LIVE_HOME = 3;
 
-    private final Rig rig = new Rig(64 << 20);
+    private final Rig rig = new Rig(64 << 20).onFirstProtocol();
     private final long object = rig.allocate();
     private long numbers;
 

@@ -115,6 +115,8 @@ class TransactionRacesTest {
     /** One frame can bring the decisions of all that is prepared, and is applied in one turn. */
     @Test
     void x5TheImagesThatOneFrameOfDecisionsCanWriteAreBounded() {
+        // Later versions keep each home to a share of the limit, and this test has only one.
+        rig.onFirstProtocol();
         int bytes = 1 << 20;
         int fitting = Limit.LOCKED_BYTES.max() / (bytes + 12);
         for (int number = 1; number <= fitting; number++)

@@ -193,6 +193,9 @@ class ProgramAsWitnessTest {
     void aGroupThatIsOutOfReachHoldsUpARestartedShardOnlyOnceAndBriefly() {
         AsyncScope old = connect(host);
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(3)));
+        // The program tells the shard that it holds the object. That must be over, or it meets the restart before the
+        // call does.
+        world.runFor(SECOND);
         keepFromTheDirectory();
         cutThePower(cluster.machines());
         long began = world.nowNs();
@@ -216,6 +219,9 @@ class ProgramAsWitnessTest {
     private Object readDuringARollCall() {
         AsyncScope old = connect(host, options -> options.deadline(Duration.ofSeconds(1)));
         Ref counter = await(old.allocate(SHARD, Draft.of().longs(3)));
+        // The program tells the shard that it holds the object. That must be over, or it meets the restart before the
+        // call does.
+        world.runFor(SECOND);
         keepFromTheDirectory();
         cutThePower(cluster.machines());
         return failureOf(old.getLong(counter, 0));

@@ -89,6 +89,9 @@ class StrandedObjectsTest {
     @KnownBug("unreachable-write-unknown")
     void aWriteJustAfterACutIsRefused() {
         Ref object = await(scope.allocate(Place.onShard(2), Draft.of().longs(0)));
+        // The program tells the shard that it holds the object. That must be over, or it meets the cut before the call
+        // does.
+        world.runFor(SECOND);
         var _ = net.drop(frame -> frame.from() == mover);
         world.runFor(100 * MS);
         assertInstanceOf(RefusedException.class, failure(scope.setLong(object, 0, 7)));

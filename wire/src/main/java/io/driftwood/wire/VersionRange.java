@@ -22,7 +22,7 @@ public record VersionRange(int oldest, int newest) {
     public static final int FIRST = 9;
 
     /** This build's. CONTRIBUTING.md says when and how to raise them. */
-    public static final VersionRange SPOKEN = new VersionRange(9, 10);
+    public static final VersionRange SPOKEN = new VersionRange(10, 11);
 
     public boolean contains(int version) {
         return oldest <= version && version <= newest;
@@ -39,11 +39,17 @@ public record VersionRange(int oldest, int newest) {
      */
     public VersionRange from(int inForce) {
         checkCanRead(inForce);
-        if (inForce < oldest)
-            throw new IllegalArgumentException(
-                    "This cluster uses protocol version " + inForce + ", and this build speaks " + this
-                            + ". Upgrade by one release at a time, and run `driftwood finish-upgrade` after each.");
+        if (inForce < oldest) throw new IllegalArgumentException(whyTooOld(inForce));
         return new VersionRange(inForce, newest);
+    }
+
+    /** What to do about a cluster whose version is earlier than these. */
+    public String whyTooOld(int inForce) {
+        String next = inForce == FIRST
+                ? " First run every node on release 0.1.0 (commit d0293a16), and run its `driftwood finish-upgrade`."
+                : "";
+        return "This cluster uses protocol version " + inForce + ", and this build speaks " + this
+                + ". Upgrade by one release at a time, and run `driftwood finish-upgrade` after each." + next;
     }
 
     /**

@@ -197,8 +197,7 @@ final class MapWriter<V> {
                 try {
                     return SmallerLeaves.setApart(scope, keys) ? transact() : first;
                 } catch (HeapFullException full) {
-                    if (!value.isRemoval() || tree.schema.heap().protocol() < SmallerLeaves.TOMBSTONES_SINCE_PROTOCOL)
-                        throw full;
+                    if (!value.isRemoval()) throw full;
                     return completedFuture(removeInPlace(keys));
                 }
             });

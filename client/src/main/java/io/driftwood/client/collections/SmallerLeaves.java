@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * for that, a removal puts tombstones at its keys, which rewrites nothing, and then takes them out one by one.
  */
 final class SmallerLeaves {
-    /** Clients of earlier protocols expect no tombstone in an index that is ready. */
-    static final int TOMBSTONES_SINCE_PROTOCOL = 10;
-
     /** For all the leaves of a step. Each is copied, rewritten and perhaps split, and all may be on one shard. */
     private static final int MAX_STEP_BYTES = Limit.REWRITTEN_BYTES.max() / 4;
 

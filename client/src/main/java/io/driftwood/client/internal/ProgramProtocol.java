@@ -159,8 +159,7 @@ public final class ProgramProtocol implements Actor {
                 contention,
                 this::id,
                 first == null ? null : first.committer);
-        channels = new ChannelTable(
-                loop, dispatcher, sessions, roots, () -> maps.routes().map().protocol());
+        channels = new ChannelTable(loop, dispatcher, sessions, roots);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(
                 loop,

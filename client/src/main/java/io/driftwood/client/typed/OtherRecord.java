@@ -8,9 +8,6 @@ import java.util.List;
  * as a sealed interface's value is. But it has a tag of its own, or it could be taken for a record of a string and a list.
  */
 final class OtherRecord extends AbstractList<Object> {
-    /** An earlier client cannot even skip the tag. */
-    static final int SINCE_PROTOCOL = 10;
-
     private final List<?> pair;
 
     OtherRecord(List<?> pair) {

@@ -47,7 +47,7 @@ final class Redeclaring {
         int restartMark = heap.restartMark();
         try {
             if (!remembered.isEmpty()) TypeRegistry.restore(heap, remembered);
-            return new Known(rejoins, restartMark, new TypeNumbers(declared, declare.get(), heap::protocol));
+            return new Known(rejoins, restartMark, new TypeNumbers(declared, declare.get()));
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());

@@ -1,6 +1,5 @@
 package io.driftwood.client.typed;
 
-import io.driftwood.client.WrongTypeException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +35,8 @@ final class StoredForms {
     /** For each record, by position. */
     private final Map<Class<?>, Map<Integer, Conversion>> conversions = new HashMap<>();
 
-    private final IntSupplier protocol;
-
     /** @param fields those of every record of a schema, in the heap's {@link Spelling} */
-    StoredForms(Map<Class<?>, List<String>> fields, IntSupplier protocol) {
-        this.protocol = protocol;
+    StoredForms(Map<Class<?>, List<String>> fields) {
         fields.forEach((type, inHeap) -> {
             Map<Integer, Conversion> byPosition = new HashMap<>();
             for (RecordShape.Member member : RecordShape.of(type).members) {
@@ -91,9 +86,6 @@ final class StoredForms {
             Object components = type == null ? pair.get(1) : convertAll(pair.get(1), at -> of(type, at), isToStore);
             if (to == null) return List.of(name, components);
             if (to.equals(name)) return components;
-            if (isToStore && protocol.getAsInt() < OtherRecord.SINCE_PROTOCOL)
-                throw new WrongTypeException("programs of the last release could not read a " + name + " in place of a "
-                        + to + ". Finish the cluster's upgrade first");
             return new OtherRecord(List.of(name, components));
         };
     }

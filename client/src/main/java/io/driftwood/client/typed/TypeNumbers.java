@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Which number each of a schema's records has, by one reading of the registry. It never changes. */
@@ -26,7 +25,7 @@ final class TypeNumbers {
     /** The lines that lack only some fields at the end of one of these records. */
     private final BitSet shortLines = new BitSet();
 
-    TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries, IntSupplier protocol) {
+    TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
         this.entries = entries;
 
         numberOfLayout = new int
@@ -39,7 +38,7 @@ final class TypeNumbers {
         for (RecordLayout own : declared)
             fields.put(own.type, spelling.of(TypeRegistry.Entry.of(own)).fields());
         boolean isRespelled = declared.stream().anyMatch(own -> !own.shape.declarations.equals(fields.get(own.type)));
-        StoredForms forms = new StoredForms(fields, protocol);
+        StoredForms forms = new StoredForms(fields);
         for (RecordLayout own : declared) {
             TypeRegistry.Entry record = spelling.of(TypeRegistry.Entry.of(own));
             int[] lines = TypeLines.linesOf(entries, record.name());

@@ -2,11 +2,9 @@ package io.driftwood.client.typed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
-import io.driftwood.client.WrongTypeException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -140,16 +138,14 @@ class DeclarationFormatTest {
 
     record Stay(List<Mooring> at) {}
 
-    private static RecordLayout stayOfBuoys(int protocol) {
-        StoredForms forms = new StoredForms(
-                Map.of(
-                        Stay.class,
-                        List.of("List<record B> at"),
-                        Buoy.class,
-                        List.of("long number"),
-                        Pier.class,
-                        List.of("long number")),
-                () -> protocol);
+    private static RecordLayout stayOfBuoys() {
+        StoredForms forms = new StoredForms(Map.of(
+                Stay.class,
+                List.of("List<record B> at"),
+                Buoy.class,
+                List.of("long number"),
+                Pier.class,
+                List.of("long number")));
         return RecordLayout.of(Stay.class).inHeap(List.of(), at -> forms.of(Stay.class, at));
     }
 
@@ -157,15 +153,7 @@ class DeclarationFormatTest {
     void aRecordThatHasBecomeOneOfSeveralStillGoesWithoutItsName() {
         assertEquals(
                 List.of("bytes 0 0704" + "07020302" + "0e04050250" + "07020304", "ref 0 null"),
-                fieldsOf(stayOfBuoys(10), new Stay(List.of(new Buoy(1), new Pier(2)))));
-    }
-
-    @Test
-    void theOthersAreNotStoredWhileTheLastReleaseMayRun() {
-        assertEquals(
-                List.of("bytes 0 0702" + "07020302", "ref 0 null"),
-                fieldsOf(stayOfBuoys(9), new Stay(List.of(new Buoy(1)))));
-        assertThrows(WrongTypeException.class, () -> fieldsOf(stayOfBuoys(9), new Stay(List.of(new Pier(2)))));
+                fieldsOf(stayOfBuoys(), new Stay(List.of(new Buoy(1), new Pier(2)))));
     }
 
     private static List<String> fieldsOf(Record value) {

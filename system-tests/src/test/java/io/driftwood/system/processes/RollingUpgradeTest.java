@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 /** The manual's steps, from the last release's own nodes, commands and client to this build's. */
 class RollingUpgradeTest extends ClusterCase {
     private static final String NAME = "rolling";
-    private static final String LAST_RELEASE = "c0f53b60";
+    private static final String LAST_RELEASE = "d0293a16";
     private static final int EARLIER = VersionRange.SPOKEN.oldest();
     private static final int LATER = VersionRange.SPOKEN.newest();
 

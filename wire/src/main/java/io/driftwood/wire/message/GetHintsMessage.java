@@ -7,7 +7,6 @@ import io.driftwood.wire.Writer;
 
 /** A program asks any member of a silent shard which of these objects have migrated (T8). It answers with a {@link HintsMessage}, if any has. */
 public record GetHintsMessage(long[] refs) implements MessageBody {
-    public static final int SINCE_PROTOCOL = 10;
     public static final int MAX_REFS = 1024;
 
     public static GetHintsMessage read(Reader in) {

@@ -8,19 +8,17 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.RequestPlace;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the program's sends to one channel in order (T2). A session runs writes in order, so they are pipelined freely
  * until one is turned down. Then the rest wait, and it goes again only when nothing is in flight. Each names the one before it, so
- * the shard turns down those that were on their way behind it. Before version 10 one of those can get in, and the earlier is then refused.
+ * the shard turns down those that were on their way behind it.
  *
  * <p>A commit that sends has its place in the order too. It begins when the earlier sends have left and the window has
  * room, or when they have ended, and before the later ones leave. From then on {@link OrderedCommit} keeps it behind the earlier ones.
@@ -33,7 +31,6 @@ final class ChannelSender {
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
-    private final IntSupplier protocol;
     private final Consumer<ChannelSender> onIdle;
 
     private final PriorityQueue<OrderedSend> backlog = new PriorityQueue<>(Comparator.comparingLong(r -> r.sequence));
@@ -57,10 +54,9 @@ final class ChannelSender {
     /** @param behind the last send that it waits for */
     private record HeldUp(LaterSend commit, long behind) {}
 
-    ChannelSender(ProgramLoop loop, Dispatcher dispatcher, IntSupplier protocol, Consumer<ChannelSender> onIdle) {
+    ChannelSender(ProgramLoop loop, Dispatcher dispatcher, Consumer<ChannelSender> onIdle) {
         this.loop = loop;
         this.dispatcher = dispatcher;
-        this.protocol = protocol;
         this.onIdle = onIdle;
         resumeNs = loop.now();
     }
@@ -104,13 +100,9 @@ final class ChannelSender {
     private void launch(OrderedSend send) {
         inFlight++;
         send.launched = true;
-        keepInRun(send.request);
+        send.request.stayBehind(lastLaunched);
         lastLaunched = send.request;
         dispatcher.dispatch(send.request);
-    }
-
-    private void keepInRun(Request request) {
-        if (protocol.getAsInt() >= RequestPlace.SINCE_PROTOCOL) request.stayBehind(lastLaunched);
     }
 
     void sendAgain(OrderedSend send, long delayNs, CallFailure why) {
@@ -137,7 +129,7 @@ final class ChannelSender {
 
     /** Until it is answered, a send that is turned down does not go again, since the commit may have got in ahead of it. */
     void commitLaunched(Request decision) {
-        keepInRun(decision);
+        decision.stayBehind(lastLaunched);
         inFlight++;
     }
 

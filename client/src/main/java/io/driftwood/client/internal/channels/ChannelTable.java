@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The channels that the program is sending to or waiting on at the moment (T2). */
@@ -37,7 +36,6 @@ public final class ChannelTable {
     private final Dispatcher dispatcher;
     private final ShardSessions sessions;
     private final ProgramRoots roots;
-    private final IntSupplier protocol;
 
     private final Map<Long, ChannelSender> senders = new LinkedHashMap<>();
     /** By channel, and then by terms. */
@@ -55,13 +53,11 @@ public final class ChannelTable {
     private @Nullable CallFailure closing;
     private int holdsOnClose;
 
-    public ChannelTable(
-            ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots, IntSupplier protocol) {
+    public ChannelTable(ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.sessions = sessions;
         this.roots = roots;
-        this.protocol = protocol;
         lines = new SendLines(loop, ChannelSender.HELD_UP);
         held = new HeldMessages(loop, dispatcher, roots, this::releasing, this::checkSettled);
     }
@@ -86,7 +82,7 @@ public final class ChannelTable {
     private void sendNow(OrderedSend send) {
         senders.computeIfAbsent(
                         send.channel,
-                        channel -> new ChannelSender(loop, dispatcher, protocol, idle -> senders.remove(channel, idle)))
+                        channel -> new ChannelSender(loop, dispatcher, idle -> senders.remove(channel, idle)))
                 .send(send);
     }
 

@@ -11,6 +11,7 @@ import io.driftwood.client.internal.routing.CoordinatorLocator;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -133,6 +134,13 @@ public final class Lease {
     }
 
     private void speakTo(Link node) {
+        int inForce = maps.routes().map().protocol();
+        // U1. The last release's nodes let this client connect, though their cluster may keep to a version that it
+        // lacks.
+        if (state == State.JOINING && inForce < VersionRange.SPOKEN.oldest()) {
+            obstacle = VersionRange.SPOKEN.whyTooOld(inForce);
+            return;
+        }
         switch (state) {
             case JOINING, ABANDONING ->
                 send(

@@ -161,11 +161,6 @@ public final class LeaderLocator {
         return routes.toLeader(shard);
     }
 
-    /** The version that is in force. */
-    public int protocol() {
-        return routes.map().protocol();
-    }
-
     public int leaderNode() {
         return routes.leader(shard);
     }

@@ -56,7 +56,7 @@ final class HintSearch {
     }
 
     void askIfDue(Consumer<RequestFrame> giveUp, OutcomeHandler handler) {
-        if (loop.now() - nextNs < 0 || locator.protocol() < GetHintsMessage.SINCE_PROTOCOL) return;
+        if (loop.now() - nextNs < 0) return;
         List<Request> waiting = retractable();
         // A long queue is gone through less often.
         nextNs = loop.now() + SEARCH_NS + 1000L * waiting.size();
