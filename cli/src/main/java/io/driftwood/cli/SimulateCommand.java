@@ -1,11 +1,13 @@
 package io.driftwood.cli;
 
+import io.driftwood.simulator.ChurnScene;
 import io.driftwood.simulator.ScaleSimulation;
 import io.driftwood.simulator.SeedRunner;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.Subject;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.timing.LatencySimulation;
+import io.driftwood.simulator.timing.Stalls;
 import io.driftwood.simulator.world.CostModel;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,6 +120,44 @@ final class SimulateCommand implements Callable<Integer> {
                     "With --network: how much virtual time to measure before the burst, and again after it (default: ${DEFAULT-VALUE}).")
     private int measuredMs = 500;
 
+    @Option(
+            names = "--orders",
+            paramLabel = "N",
+            description = "With --network: how many for each node (default: ${DEFAULT-VALUE}).")
+    private int ordersPerNode = 2048;
+
+    @Option(
+            names = "--cycles",
+            paramLabel = "N",
+            description = "With --network: has no burst, and goes on measuring until so many cycles have ended.")
+    private int cycles;
+
+    @Option(
+            names = "--stalls",
+            paramLabel = "MS",
+            description = "With --network: stalls every process now and then, for so long in the mean.")
+    private double stallMs;
+
+    @Option(
+            names = "--stall-gap",
+            paramLabel = "MS",
+            description =
+                    "With --stalls: how long a process runs between two, in the mean (default: ${DEFAULT-VALUE}).")
+    private double stallGapMs = 1000;
+
+    @Option(
+            names = "--restarts",
+            paramLabel = "S",
+            description =
+                    "With --scale: instead, takes a node down for so many seconds in every 5, and shows how cycles fare.")
+    private @Nullable Integer downSeconds;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "With --restarts: how much virtual time to run for (default: ${DEFAULT-VALUE}).")
+    private int seconds = 400;
+
     static final class Kinds implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
@@ -131,12 +171,21 @@ final class SimulateCommand implements Callable<Integer> {
         Detail detail = frames ? Detail.FRAMES : trace ? Detail.EVENTS : Detail.NONE;
         if (seed == null && detail != Detail.NONE) throw new IllegalArgumentException("a trace needs --seed");
         Logs.intoTrace(detail != Detail.NONE);
+        if (network == null && (stallMs != 0 || cycles != 0))
+            throw new IllegalArgumentException("--stalls and --cycles need --network");
+        if (downSeconds != null) return restartNodes(downSeconds);
         if (network != null) return timeReplans(network);
         if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
         SeedRunner runner = new SeedRunner(
                 only == null ? EnumSet.allOf(Subject.class) : EnumSet.of(Subject.of(only)), chosenFaults(), System.out);
         boolean passed = seed != null ? runner.replay(seed, detail) : runner.explore(from, seeds, threads, maxFailures);
         return passed ? 0 : 1;
+    }
+
+    private int restartNodes(int down) {
+        if (scale == null || network != null)
+            throw new IllegalArgumentException("--restarts needs --scale, and does not go with --network");
+        return ChurnScene.run(scale, down, seconds, seed == null ? from : seed, System.out) ? 0 : 1;
     }
 
     private int timeReplans(String kind) {
@@ -154,7 +203,9 @@ final class SimulateCommand implements Callable<Integer> {
                         roundTripNs, zoneRoundTripNs, costs.delays().tunnelNs()))
                 .with(insecure ? CostModel.Overheads.MEASURED.withoutTls() : CostModel.Overheads.MEASURED);
         int plannerCount = planners != null ? planners : Math.ceilDiv(3 * scale, 10);
-        var load = new LatencySimulation.Load(scale, plannerCount, ratesPerNode, measuredMs);
+        var stalls = new Stalls((long) (stallGapMs * 1e6), (long) (stallMs * 1e6));
+        var load = new LatencySimulation.Load(
+                scale, plannerCount, ordersPerNode, ratesPerNode, measuredMs, cycles, stalls);
         LatencySimulation.run(load, costs, seed == null ? from : seed, System.out);
         return 0;
     }

@@ -3,7 +3,10 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.threads.Waiter;
 import io.driftwood.platform.Link;
+import io.driftwood.routing.RoutingMeter;
 import io.driftwood.transport.LoopThread;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,12 @@ final class Connection {
         long sent = 0;
         for (Engine each : engine.all.members()) sent += each.program.requestsSent();
         return sent;
+    }
+
+    RouteStats routeStats() {
+        List<RoutingMeter> loops = new ArrayList<>();
+        for (Engine each : engine.all.members()) loops.add(each.program.router.meter());
+        return RouteStats.of(loops);
     }
 
     long packetsSent() {

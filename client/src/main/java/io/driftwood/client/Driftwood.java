@@ -240,6 +240,11 @@ public final class Driftwood implements AutoCloseable {
         return membership.current().connection().requestsSent();
     }
 
+    /** How many of its routes lead through relays, and how long its links wait to send. It asks nothing of the cluster. */
+    public RouteStats routeStats() {
+        return membership.current().connection().routeStats();
+    }
+
     /** How long ago the cluster last renewed this program's lease. While all is well, that is under a second. */
     public Duration silence() {
         Engine engine = engine();

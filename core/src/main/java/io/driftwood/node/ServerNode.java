@@ -20,6 +20,7 @@ import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.routing.Router;
+import io.driftwood.routing.RoutingMeter;
 import io.driftwood.salvage.SalvageRecord;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
@@ -464,6 +465,10 @@ public final class ServerNode implements Actor {
     /** How long after the start of one turn of the main loop the next should begin. */
     public long turnSpacingNs() {
         return self.router.packetPrice().turnSpacingNs();
+    }
+
+    public RoutingMeter routing() {
+        return self.router.meter();
     }
 
     /** How many frames it has been asked to pass on for others. */

@@ -5,6 +5,7 @@ import io.driftwood.node.LoopTimes;
 import io.driftwood.node.NodeHealth;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.TimeHistogram;
+import io.driftwood.routing.RoutingMeter;
 import io.driftwood.shard.ShardTimes;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.Build;
@@ -49,6 +50,8 @@ final class Metrics {
             @Nullable StatusSnapshot cluster,
             List<LoopTimes> times,
             Traffic traffic,
+            RoutingMeter routing,
+            long framesRelayed,
             List<MemoryBudget.Usage> budget,
             Map<String, Duration> certificatesLeft,
             boolean areCredentialsLoaded) {}
@@ -61,6 +64,7 @@ final class Metrics {
         int self = seen.health().node();
         metrics.health(seen.health());
         metrics.traffic(seen.traffic());
+        metrics.routing(seen.routing(), seen.framesRelayed());
         metrics.gauge(
                 "credentials.loaded",
                 seen.areCredentialsLoaded() ? 1 : 0,
@@ -115,6 +119,16 @@ final class Metrics {
         counter("turns", traffic.turns(), "Turns of the loop");
         counter("slow.turns", traffic.slowTurns(), "Turns that took over 5 ms");
         gauge("longest.turn.seconds", traffic.longestTurnNs() / 1e9, "The longest turn since the node started");
+    }
+
+    private void routing(RoutingMeter routing, long framesRelayed) {
+        gauge("routes", routing.routes(), "Nodes that it has had a reason to reach");
+        gauge("relayed.routes", routing.relayedRoutes(), "Those that it now reaches through a relay");
+        counter("route.changes", routing.routeChanges(), "Times that a route took a relay, left one or took another");
+        counter("relayed.frames", framesRelayed, "Frames that it was asked to pass on for others");
+        String ofWaits = "How long a link stood in line for its turn to send";
+        histogram("line_wait", Labels.of("line", "urgent"), routing.urgentWaits, ofWaits);
+        histogram("line_wait", Labels.of("line", "background"), routing.backgroundWaits, ofWaits);
     }
 
     private void process(ProcessStats process, long memoryLimitBytes) {

@@ -120,6 +120,8 @@ final class ServerLife {
                 running.statusSnapshot(),
                 running.times(),
                 loops.traffic(),
+                running.routing(),
+                running.framesRelayed(),
                 budget.usage(),
                 expiry.left(Instant.now()),
                 credentials.trouble().isEmpty());

@@ -2,6 +2,7 @@ package io.driftwood.spring;
 
 import io.driftwood.client.Driftwood;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
@@ -30,6 +31,35 @@ public final class ConnectionMetrics implements MeterBinder {
                 .register(registry);
         FunctionCounter.builder("driftwood.connection.rejoins", rejoins, AtomicLong::doubleValue)
                 .description("Times that the program has expired, and joined again")
+                .register(registry);
+        bindRoutes(registry);
+    }
+
+    private void bindRoutes(MeterRegistry registry) {
+        Gauge.builder("driftwood.connection.routes", heap, it -> it.routeStats().routes())
+                .description("Nodes that the program has had a reason to reach, for each of its loops")
+                .register(registry);
+        Gauge.builder(
+                        "driftwood.connection.relayed.routes",
+                        heap,
+                        it -> it.routeStats().relayedRoutes())
+                .description("Those that it now reaches through a relay")
+                .register(registry);
+        FunctionCounter.builder("driftwood.connection.route.changes", heap, it ->
+                        (double) it.routeStats().routeChanges())
+                .description("Times that a route took a relay, left one or took another")
+                .register(registry);
+        FunctionTimer.builder(
+                        "driftwood.connection.line.wait",
+                        heap,
+                        it -> it.routeStats().waits(),
+                        it -> (double) it.routeStats().timeInLine().toNanos(),
+                        TimeUnit.NANOSECONDS)
+                .description("How long a link stood in line for its turn to send")
+                .register(registry);
+        FunctionCounter.builder("driftwood.connection.long.waits", heap, it ->
+                        (double) it.routeStats().longWaits())
+                .description("Waits in line of over 10 ms")
                 .register(registry);
     }
 }

@@ -46,7 +46,7 @@ class ArchitectureTest {
             Map.entry("backup", "directory founding gc raft shard storage"),
             Map.entry("salvage", "directory founding raft storage"),
             Map.entry("node", "backup founding gc directory raft routing salvage shard storage"),
-            Map.entry("server", "backup founding directory node raft shard storage transport salvage"),
+            Map.entry("server", "backup founding directory node raft routing shard storage transport salvage"),
             Map.entry(
                     "simulator",
                     "backup client founding freight gc directory heap node raft routing shard storage salvage"),

@@ -1,5 +1,6 @@
 package io.driftwood.platform;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,6 +41,17 @@ public final class TimeHistogram {
     /** By bucket. Each time is in only one. */
     public long[] counts() {
         return IntStream.range(0, SUM_AT).mapToLong(cells::getOpaque).toArray();
+    }
+
+    public long count() {
+        return LongStream.of(counts()).sum();
+    }
+
+    /** How many times were longer than this, which must be one of the bounds. */
+    public long countOver(long boundNs) {
+        int bucket = Arrays.binarySearch(BOUNDS_NS, boundNs);
+        if (bucket < 0) throw new IllegalArgumentException("no bucket ends at " + boundNs + " ns");
+        return LongStream.of(counts()).skip(bucket + 1L).sum();
     }
 
     public double sumSeconds() {

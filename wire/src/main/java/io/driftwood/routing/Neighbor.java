@@ -39,6 +39,9 @@ final class Neighbor implements ForwardingLink {
     boolean isInLine;
     boolean isUrgent;
     long inLineSinceNs;
+    /** For the meter. {@link #inLineSinceNs} is when the loop last flushed, which on an idle one is long before. */
+    long joinedLineNs;
+
     boolean isWatched;
     boolean isDeferring;
     long defersUntilNs;

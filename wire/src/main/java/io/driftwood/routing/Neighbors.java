@@ -28,6 +28,7 @@ final class Neighbors {
     /** Links whose deferrals end within so long of each other share a turn of the loop. */
     private static final long DEFERRAL_SLACK_NS = 1_000_000;
 
+    final RoutingMeter meter = new RoutingMeter();
     final PacketBudget budget;
     private final PingBudget pings;
 
@@ -120,23 +121,29 @@ final class Neighbors {
     /** One that is in line already has become urgent. */
     private void joinLine(Neighbor neighbor) {
         if (neighbor.isInLine && !backgroundLine.removeLastOccurrence(neighbor)) return;
+        if (neighbor.isInLine) meter.waited(false, loop.nanoTime() - neighbor.joinedLineNs);
         neighbor.isInLine = true;
         neighbor.isUrgent |= neighbor.role() != Link.Role.NODE;
         neighbor.inLineSinceNs = flushedNs;
-        (neighbor.isNear() || budget.isLifted ? nearLine : neighbor.isUrgent ? urgentLine : backgroundLine)
-                .add(neighbor);
+        if (neighbor.isNear() || budget.isLifted) {
+            nearLine.add(neighbor);
+        } else {
+            neighbor.joinedLineNs = loop.nanoTime();
+            (neighbor.isUrgent ? urgentLine : backgroundLine).add(neighbor);
+        }
     }
 
     void flush(long nowNs) {
         flushedNs = nowNs;
         endDeferrals(nowNs);
-        while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), nowNs);
+        while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), 0, nowNs);
         while (!urgentLine.isEmpty() || !backgroundLine.isEmpty()) {
             if (budget.waitNs(nowNs) > 0) {
                 alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
                 return;
             }
-            if (giveTurn(earliestDeadline().remove(), nowNs)) budget.spend(nowNs);
+            Neighbor next = earliestDeadline().remove();
+            if (giveTurn(next, Math.max(0, nowNs - next.joinedLineNs), nowNs)) budget.spend(nowNs);
         }
     }
 
@@ -147,7 +154,8 @@ final class Neighbors {
         return urgent.inLineSinceNs - background.inLineSinceNs < BACKGROUND_NS ? urgentLine : backgroundLine;
     }
 
-    private boolean giveTurn(Neighbor neighbor, long nowNs) {
+    private boolean giveTurn(Neighbor neighbor, long waitedNs, long nowNs) {
+        meter.waited(neighbor.isUrgent, waitedNs);
         neighbor.isInLine = false;
         neighbor.isUrgent = false;
         frames += neighbor.heldFrames;

@@ -58,7 +58,6 @@ final class RouteTable {
     private final Map<String, Integer> ids = new HashMap<>();
     private List<NodeEntry> nodes = List.of();
     private @Nullable RelayGroups groups;
-    private int relayedRoutes;
     private int lastChecked;
     private final ThinTraffic traffic = new ThinTraffic();
     private BiPredicate<RoutedLink, Writer> deferrals = (route, frame) -> false;
@@ -113,6 +112,7 @@ final class RouteTable {
         route = new RoutedLink(address, neighbors.ofDialed(link), envelopes, deferrals, loop.nanoTime());
         byLink.put(link, route);
         routes.add(route);
+        neighbors.meter.routeAdded();
         name(route);
         return route;
     }
@@ -129,10 +129,6 @@ final class RouteTable {
     @Nullable
     RoutedLink find(Link direct) {
         return byLink.get(direct);
-    }
-
-    int relayedRoutes() {
-        return relayedRoutes;
     }
 
     /** A few times a second: brings each route closer to what the traffic since the last time calls for. */
@@ -361,7 +357,7 @@ final class RouteTable {
     }
 
     private void change(RoutedLink route, @Nullable Neighbor relay) {
-        relayedRoutes += (relay == null ? 0 : 1) - (route.relay() == null ? 0 : 1);
+        neighbors.meter.routeChanged(route.relay() != null, relay != null);
         route.goThrough(relay);
         rerouted.accept(route);
     }

@@ -63,6 +63,10 @@ public abstract class Router implements Network {
         return routes.packetPrice();
     }
 
+    public final RoutingMeter meter() {
+        return neighbors.meter;
+    }
+
     public final void update(ClusterMap map) {
         routes.update(map.nodes());
     }
@@ -77,7 +81,7 @@ public abstract class Router implements Network {
         neighbors.flush(nowNs);
         if (isTicking || neighbors.watched().isEmpty()) return;
         isTicking = true;
-        loop.schedule(routes.relayedRoutes() > 0 ? RELAYED_TICK_NS : TICK_NS, this::tick);
+        loop.schedule(meter().relayedRoutes() > 0 ? RELAYED_TICK_NS : TICK_NS, this::tick);
     }
 
     private void tick() {

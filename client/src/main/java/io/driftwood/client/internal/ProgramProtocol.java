@@ -82,10 +82,10 @@ public final class ProgramProtocol implements Actor {
     public final CommitForecast forecast = new CommitForecast();
 
     public final RootDelegations delegations;
+    public final ProgramRouter router;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;
-    private final ProgramRouter router;
     private final ClusterMapCache maps;
     private final ShardSelector selector;
     private final ShardSessions sessions;

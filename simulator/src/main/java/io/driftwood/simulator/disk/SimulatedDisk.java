@@ -253,6 +253,11 @@ public final class SimulatedDisk {
         return usedBytes() / pieceBytes * maxLatencyNs;
     }
 
+    /** Saves the simulator's own memory on each file that has not been used since the last call. No node can tell. */
+    public void compressIdleFiles() {
+        files.values().forEach(SimulatedFile::compressIfIdle);
+    }
+
     public long usedBytes() {
         return files.values().stream().mapToLong(SimulatedFile::size).sum();
     }

@@ -26,7 +26,7 @@ final class SimulatedFile {
     /** A failed sync gave up on these. They can be read, but no later sync makes them durable. */
     private final List<Undo> abandoned = new ArrayList<>();
 
-    private byte[] bytes = {};
+    private final FileBytes content = new FileBytes();
     private int size;
     private boolean everSynced;
 
@@ -40,13 +40,15 @@ final class SimulatedFile {
 
     void read(int offset, ByteBuffer into) {
         int count = Math.clamp(size - offset, 0, into.limit());
-        if (count > 0) into.put(0, bytes, offset, count);
+        if (count > 0) into.put(0, content.toRead(), offset, count);
         into.put(count, new byte[into.limit() - count]);
     }
 
     void write(int offset, ByteBuffer from, int count) {
         int end = offset + count;
-        if (end > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+        int capacity = content.toRead().length;
+        if (end > capacity) content.set(Arrays.copyOf(content.toRead(), Math.max(end, 2 * capacity)));
+        byte[] bytes = content.toChange();
         size = Math.max(size, end);
         // A failed write is no danger to blocks that have been written again since.
         abandoned.replaceAll(undo -> undo.offset >= offset && undo.offset < end ? undo.from(end) : undo);
@@ -60,6 +62,10 @@ final class SimulatedFile {
         everSynced = true;
     }
 
+    void compressIfIdle() {
+        content.compressIfIdle(size);
+    }
+
     void failSync() {
         abandoned.addAll(unsynced);
         unsynced.clear();
@@ -68,13 +74,14 @@ final class SimulatedFile {
     void shrink(int newSize) {
         if (newSize >= size) return;
         size = newSize;
-        bytes = Arrays.copyOf(bytes, newSize);
+        content.set(Arrays.copyOf(content.toRead(), newSize));
     }
 
     /** Each unsynced write is kept, lost, or torn: each of its blocks is then new, old or noise. */
     void crash(RandomGenerator random, int blockBytes) {
         abandoned.addAll(unsynced);
         for (Undo undo : abandoned.reversed()) {
+            byte[] bytes = content.toChange();
             int fate = random.nextInt(3);
             int length = Math.min(undo.before.length, size - undo.offset);
             for (int at = 0; fate > 0 && at < length; at += blockBytes) {
@@ -88,12 +95,13 @@ final class SimulatedFile {
     }
 
     void flipBit(int offset, int bit) {
-        bytes[offset] ^= (byte) (1 << bit);
+        content.toChange()[offset] ^= (byte) (1 << bit);
     }
 
     /** After a crash, when nothing is left to take back. */
     void loseChangesSince(SimulatedFile earlier, Loss loss) {
-        byte[] before = Arrays.copyOf(earlier.bytes, size);
+        byte[] bytes = content.toChange();
+        byte[] before = Arrays.copyOf(earlier.content.toRead(), size);
         int first = Arrays.mismatch(bytes, 0, size, before, 0, size);
         if (first < 0) return;
         int last = size - 1;
@@ -103,7 +111,7 @@ final class SimulatedFile {
             case ZEROED -> Arrays.fill(bytes, first, size, (byte) 0);
             case LAST_BYTE_CHANGED -> flipBit(last, 0);
             case OLD_VERSION -> {
-                bytes = before;
+                content.set(before);
                 shrink(earlier.size);
             }
             case GONE -> shrink(0);
@@ -116,7 +124,7 @@ final class SimulatedFile {
         for (List<Undo> undos : List.of(unsynced, abandoned)) {
             for (Undo undo : undos.reversed()) {
                 int length = Math.min(undo.before.length, size - undo.offset);
-                if (length > 0) System.arraycopy(undo.before, 0, copy.bytes, undo.offset, length);
+                if (length > 0) System.arraycopy(undo.before, 0, copy.content.toChange(), undo.offset, length);
             }
         }
         return copy;
@@ -124,7 +132,7 @@ final class SimulatedFile {
 
     SimulatedFile copy() {
         var copy = new SimulatedFile();
-        copy.bytes = Arrays.copyOf(bytes, size);
+        copy.content.set(Arrays.copyOf(content.toRead(), size));
         copy.size = size;
         copy.everSynced = true;
         return copy;

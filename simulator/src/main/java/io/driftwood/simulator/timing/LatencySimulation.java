@@ -16,13 +16,12 @@ import java.util.function.UnaryOperator;
 
 /**
  * How long replans would take in a cluster of any size, on any network. It is a simulation: it has queues, turns and
- * batches, but no stalls of a machine, a disk or a JVM. results/earlier-scaling.md says how well it predicts real runs.
+ * batches, but only the {@link Stalls} that it is given. results/earlier-scaling.md says how well it predicts real runs.
  *
  * <p>Cycles run back to back throughout. Each rate has a warm-up, a steady stretch, a burst, and then the steady rate again. If the
  * last differs from the first, the cluster was not steady, or the burst has tipped it into a worse state.
  */
 public final class LatencySimulation {
-    private static final int ORDERS_PER_NODE = 2048;
     private static final int ENTRY_CACHE_BYTES = 2 << 20;
 
     /** Processes review their routes four times a second, and change them at the second review. */
@@ -30,6 +29,7 @@ public final class LatencySimulation {
 
     private static final long BURST_NS = 100 * MS;
     private static final double BURST_FACTOR = 1.5;
+    private static final int MAX_STRETCHES_PER_CYCLE = 40;
     private static final String ROW = "%-9s %10s %7s %7s %7s %5s %6s %7s %9s %9s  %s%n";
 
     private final TimedCluster timed;
@@ -37,8 +37,18 @@ public final class LatencySimulation {
     private final List<SimulatedProcess> planners;
     private final PrintStream out;
 
-    /** @param measuredMs the length of the steady stretch, and of the one after the burst */
-    public record Load(int nodes, int planners, List<Integer> replansPerNodePerS, int measuredMs) {}
+    /**
+     * @param measuredMs the length of the steady stretch, and of the one after the burst
+     * @param cycles if above 0, there is no burst, and steady stretches follow each other until so many full cycles have ended at that rate
+     */
+    public record Load(
+            int nodes,
+            int planners,
+            int ordersPerNode,
+            List<Integer> replansPerNodePerS,
+            int measuredMs,
+            int cycles,
+            Stalls stalls) {}
 
     private LatencySimulation(TimedCluster timed, PrintStream out) {
         this.timed = timed;
@@ -51,20 +61,26 @@ public final class LatencySimulation {
 
     public static void run(Load load, CostModel costs, long seed, PrintStream out) {
         if (load.nodes < 3) throw new IllegalArgumentException("a cluster needs at least 3 nodes");
-        if (load.planners < 1 || load.replansPerNodePerS.stream().anyMatch(rate -> rate < 1) || load.measuredMs < 1)
-            throw new IllegalArgumentException("the planners, the rate and the time must be at least 1");
+        if (load.planners < 1
+                || load.ordersPerNode < 1
+                || load.replansPerNodePerS.stream().anyMatch(rate -> rate < 1)
+                || load.measuredMs < 1)
+            throw new IllegalArgumentException("the planners, the orders, the rate and the time must be at least 1");
+        if (load.cycles < 0) throw new IllegalArgumentException("the cycles can't be fewer than 0");
         out.printf("A simulation of %s, with %s.%n", load, costs);
         Tuning tuning = Tuning.PRODUCTION.withEntryCache(ENTRY_CACHE_BYTES);
         try (var timed = new TimedCluster(
-                load.nodes, load.planners, ORDERS_PER_NODE, costs, seed, UnaryOperator.identity(), tuning)) {
-            var orders = new SkewedOrders(timed.cluster.openShards().length, ORDERS_PER_NODE, new SeededRandom(seed));
+                load.nodes, load.planners, load.ordersPerNode, costs, seed, UnaryOperator.identity(), tuning)) {
+            var orders =
+                    new SkewedOrders(timed.cluster.openShards().length, load.ordersPerNode, new SeededRandom(seed));
             for (TimedPlanner planner : timed.planners) planner.pickFrom(orders);
-            new LatencySimulation(timed, out).run(load);
+            new LatencySimulation(timed, out).run(load, new SeededRandom(seed));
         }
     }
 
-    private void run(Load load) {
+    private void run(Load load, SeededRandom random) {
         out.println("Packets are for each replan. The loops' busy time is given as the mean and the most.");
+        out.println("The time in line is the mean, with the share of waits that were over 10 ms.");
         out.printf(
                 ROW,
                 "",
@@ -81,25 +97,42 @@ public final class LatencySimulation {
         timed.offer(load.nodes * load.replansPerNodePerS.getFirst() / 10.0);
         measure("a tenth", SECOND);
         timed.collectForEver();
+        for (SimulatedProcess process : nodes) load.stalls.afflict(process, timed.world, random);
+        for (SimulatedProcess process : planners) load.stalls.afflict(process, timed.world, random);
         for (int ratePerNode : load.replansPerNodePerS) {
             double rate = (double) load.nodes * ratePerNode;
             timed.offer(rate);
             measure("warm-up", WARM_UP_NS);
-            out.println("  " + measure("steady", load.measuredMs * MS));
-            timed.offer(rate * BURST_FACTOR);
-            measure("burst", BURST_NS);
-            timed.offer(rate);
-            measure("draining", BURST_NS);
-            out.println("  " + measure("after", load.measuredMs * MS));
+            if (load.cycles > 0) measureCycles(load.cycles, load.measuredMs * MS);
+            else measureAroundABurst(rate, load.measuredMs * MS);
         }
     }
 
-    /** Prints a row, and returns its packets by kind. */
+    private void measureCycles(int cycles, long stretchNs) {
+        long goal = timed.cluster.fullCycles() + cycles;
+        for (long left = (long) cycles * MAX_STRETCHES_PER_CYCLE; left > 0; left--) {
+            out.println("  " + measure("steady", stretchNs));
+            if (timed.cluster.fullCycles() >= goal) return;
+        }
+        out.println("The cycles have not ended.");
+    }
+
+    private void measureAroundABurst(double rate, long stretchNs) {
+        out.println("  " + measure("steady", stretchNs));
+        timed.offer(rate * BURST_FACTOR);
+        measure("burst", BURST_NS);
+        timed.offer(rate);
+        measure("draining", BURST_NS);
+        out.println("  " + measure("after", stretchNs));
+    }
+
+    /** Prints a row and its routing, and returns its packets by kind. */
     private String measure(String name, long durationNs) {
         var packets = new PacketCensus();
         timed.net.tapPackets(packets::count);
         long[] nodesBefore = busyNs(nodes);
         long[] plannersBefore = busyNs(planners);
+        RoutingTotals routingBefore = RoutingTotals.of(timed);
         ReplanTimes times = timed.run(durationNs);
         CycleStatus cycle = timed.cluster.cycle();
         out.printf(
@@ -119,6 +152,7 @@ public final class LatencySimulation {
                         : String.format(
                                 "%d, the last in %d ms; %s",
                                 timed.cluster.fullCycles(), cycle.lastCycleMs(), cycle.phase()));
+        out.println("  " + RoutingTotals.of(timed).since(routingBefore));
         return packets.forEachOf(times.done());
     }
 

@@ -4,9 +4,11 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.client.Options;
+import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.world.CostModel;
@@ -24,9 +26,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster with production's settings and a cost for all its work, loaded with orders, and its planners. */
 final class TimedCluster implements AutoCloseable {
+    /** More nodes than this would fill a large machine's memory with their files. */
+    private static final int MAX_UNCOMPRESSED_NODES = 100;
+
+    private static final long COMPRESSION_PERIOD_NS = 100 * MS;
+
     final World world = new World(null);
     final Cluster cluster;
     final List<TimedPlanner> planners = new ArrayList<>();
@@ -61,6 +69,7 @@ final class TimedCluster implements AutoCloseable {
         Tuning tuning = base.withSync(costs.syncNs());
         cluster = new Cluster(world, net, random.split(), tuning, new ShadowShards(world, tuning.collector()), nodes);
         world.allowEvents(Long.MAX_VALUE);
+        if (nodes > MAX_UNCOMPRESSED_NODES) compressFilesForEver();
         await("the cluster does not form", () -> cluster.openShards().length >= nodes && cluster.isRepaired());
         run(3 * SECOND);
 
@@ -81,6 +90,15 @@ final class TimedCluster implements AutoCloseable {
         awaitAll(shards.length, page -> planners.get(page % plannerCount).makePage(page));
         for (TimedPlanner planner : planners) awaitAll(1, _ -> planner.findPages());
         awaitAll(shards.length, page -> planners.get(page % plannerCount).load(page));
+    }
+
+    private void compressFilesForEver() {
+        for (Machine machine : cluster.machines()) machine.disk().compressIdleFiles();
+        world.after(COMPRESSION_PERIOD_NS, this::compressFilesForEver);
+    }
+
+    Stream<ServerNode> runningNodes() {
+        return cluster.machines().stream().map(Machine::node).flatMap(Stream::ofNullable);
     }
 
     /** At this rate in all, until the next call. */

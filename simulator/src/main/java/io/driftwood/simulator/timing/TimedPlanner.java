@@ -10,6 +10,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.RouteStats;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.world.CostModel;
@@ -123,6 +124,10 @@ final class TimedPlanner {
                     return CompletableFuture.completedFuture(true);
                 })
                 .thenRun(scope::close);
+    }
+
+    RouteStats routeStats() {
+        return connected.join().routeStats();
     }
 
     void pickFrom(SkewedOrders orders) {

@@ -93,18 +93,8 @@ class RelayGroupsTest {
     private void begin(SimulatedProcess process, Router router, BiConsumer<Link, Reader> receiver) {
         router.update(map);
         process.begin(new Routing(router, receiver), () -> {});
-        stallNowAndThen(process);
-    }
-
-    /** For a third of the time, as on a machine that has more loops than cores. */
-    private void stallNowAndThen(SimulatedProcess process) {
-        world.after((long) (random.nextExponential() * 15 * MS), () -> {
-            process.pause();
-            world.after((long) (random.nextExponential() * 8 * MS), () -> {
-                process.resume();
-                stallNowAndThen(process);
-            });
-        });
+        // For a third of the time, as on a machine that has more loops than cores.
+        new Stalls(15 * MS, 8 * MS).afflict(process, world, random);
     }
 
     private record Routing(Router router, BiConsumer<Link, Reader> receiver) implements Actor {

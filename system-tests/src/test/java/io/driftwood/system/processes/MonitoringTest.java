@@ -41,6 +41,8 @@ class MonitoringTest extends ClusterCase {
             awaitTimes("shard_commit", "group=\"" + shard + "\"");
         }
         awaitTimes("log_sync", "loop=\"0\"");
+        assertTrue(total("driftwood_line_wait_seconds_count{line=\"urgent\"") >= 30, "each reply has had a turn");
+        assertTrue(total("driftwood_routes ") > 0);
 
         Scope scope = closing(heap.scope());
         assertThrows(HeapFullException.class, () -> {
