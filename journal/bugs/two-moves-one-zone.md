@@ -1,6 +1,6 @@
 # two-moves-one-zone: a leaving voter that was kept gave its zone a majority for a whole repair
 
-**Status.** Fixed. The moment that [two-moves-one-host](two-moves-one-host.md) leaves is open for zones and racks too.
+**Status.** Fixed. The moment that [two-moves-one-host](two-moves-one-host.md) leaves confirms nothing, for zones and racks too (R13).
 
 **Found by** an independent check of the fix of [restart-as-a-move-ends](restart-as-a-move-ends.md). No release has it in this form.
 

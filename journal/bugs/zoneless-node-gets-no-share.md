@@ -8,7 +8,7 @@
 
 **Cause.** `shareUnlabelled` counts it as in every zone of its host at once.
 
-**Fix.** That rule applies only if the host's labelled nodes agree. Where they differ, the labels were already believed before the host, and a node with none is in a zone or a rack of its own, as in the last release.
+**Fix.** In a cluster of fewer than three hosts, that rule applies only if the host's labelled nodes agree. Where they differ, the labels were already believed before the host, and a node with none is in a zone or a rack of its own, as in the last release.
 
 **Test.** `HostsTest.aNodeWithNoZoneTakesItsShareOfAZonedClusterOnOneHost`, which failed without the fix.
 

@@ -10,6 +10,10 @@
 
 **Fix.** To the planner, two nodes on one host share a rack or a zone if either lacks that label. To say so whatever their labels would ignore the zones of a trial cluster on one machine. So labels that differ, if only by a slip of spelling, are still believed. `safe-to-stop --rack` still names only the nodes that have the label.
 
-**Test.** `HostsTest.aNodeWhoseLabelWasLeftOutSharesNoGroupWithItsHostsOther`.
+**It came back once.** The fix of [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) turned this rule off on a host whose nodes have different labels, and counted dead nodes.
+So a host with one live node in rack a, a dead one that had been in rack b, and a new one with no rack got two replicas of every group. To count only live nodes would have left the same hole for the grace period,
+and made the placement depend on who is up. The exception is for trials on one machine, so it now applies only while the map has fewer than three hosts, where no placement can keep replicas apart anyway.
+
+**Tests.** `HostsTest.aNodeWhoseLabelWasLeftOutSharesNoGroupWithItsHostsOther`, and `norBesideADeadNodeOfThatHostWhichHadAnotherLabel`, which failed without the second fix.
 
 **Cost.** None.

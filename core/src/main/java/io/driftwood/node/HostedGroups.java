@@ -152,6 +152,10 @@ final class HostedGroups {
     private void place(ClusterMap map) {
         placed = map;
         replication.keepTo(map.protocol());
+        replication.locate(id -> {
+            NodeEntry listed = map.node(id);
+            return listed == null ? null : listed.site();
+        });
         if (self.holds(Refs.DIRECTORY)) replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup(), map));
         for (ShardEntry shard : map.shards()) {
             if (self.holds(shard.id())) replication.place(shard.id(), Placements.of(shard, map));

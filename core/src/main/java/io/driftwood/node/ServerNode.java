@@ -452,6 +452,12 @@ public final class ServerNode implements Actor {
         return self.loops.atRest(id).group(id);
     }
 
+    /** The members of the loop that has a group, once it has started. */
+    public @Nullable Replication replication(int group) {
+        HostedGroups groups = self.loops.atRest(group).groups();
+        return groups == null ? null : groups.replication;
+    }
+
     public @Nullable MemberStatus member(int group) {
         return self.loops.atRest(group).member(group);
     }

@@ -105,14 +105,18 @@ final class Applier {
         return isReady() && (log.commitIndex() - appliedIndex <= MAX_WAITING_ENTRIES || !ranOutOfTime);
     }
 
-    /** Does a slice of work, and says whether there is more to do at once. */
-    boolean advance(boolean leads) {
+    /**
+     * Does a slice of work, and says whether there is more to do at once.
+     *
+     * @param limitIndex a committed entry, past which it applies nothing. Only a leader may give less than the commit index
+     */
+    boolean advance(boolean leads, long limitIndex) {
         if (async != null) async.resume();
         if (log.isEmpty() || isUnloaded || isApplying() || checkpointer.isFarBehind()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
         if (!isMidEntry && checkpointer.wantsCutAt(appliedIndex)) checkpointer.takeCut(target, appliedIndex);
-        if (leads || async == null) return apply();
+        if (leads || async == null) return apply(limitIndex);
         applyOffloaded(async, target);
         return false;
     }
@@ -172,14 +176,14 @@ final class Applier {
         return damage != null || loading == null;
     }
 
-    private boolean apply() {
-        if (appliedIndex == log.commitIndex()) return false;
+    private boolean apply(long limitIndex) {
+        if (appliedIndex >= limitIndex) return false;
         deadlineNs = context.loop().nanoTime() + SLICE_NS;
         // A slice that finishes an entry ends there. Or under load none might end between two, and no checkpoint begin.
         boolean wasMidEntry = isMidEntry;
-        appliedIndex = takeSlice(wasMidEntry ? 1 : SLICE_ENTRIES, SLICE_BYTES, applyHere);
+        appliedIndex = takeSlice(limitIndex, wasMidEntry ? 1 : SLICE_ENTRIES, SLICE_BYTES, applyHere);
         ranOutOfTime = isMidEntry || (wasMidEntry && ranOutOfTime);
-        return appliedIndex < log.commitIndex() && !awaitsDisk;
+        return appliedIndex < limitIndex && !awaitsDisk;
     }
 
     private boolean applyEntry(Packed entry) {
@@ -197,7 +201,7 @@ final class Applier {
         boolean isEnough = awaitsDisk || log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
                 && !context.clock().reached(offloadedNs + context.settings().lazyNs())) return;
-        long endIndex = takeSlice(SLICE_ENTRIES, OFFLOADED_SLICE_BYTES, entry -> {
+        long endIndex = takeSlice(log.commitIndex(), SLICE_ENTRIES, OFFLOADED_SLICE_BYTES, entry -> {
             offload.add(entry);
             return true;
         });
@@ -212,13 +216,13 @@ final class Applier {
     }
 
     /** Hands over the next committed entries, and returns the index of the last that was taken whole. */
-    private long takeSlice(int maxEntries, int maxBytes, Predicate<Packed> taker) {
+    private long takeSlice(long limitIndex, int maxEntries, int maxBytes, Predicate<Packed> taker) {
         check(
-                appliedIndex >= log.baseIndex() && appliedIndex <= log.commitIndex(),
+                appliedIndex >= log.baseIndex() && appliedIndex < limitIndex && limitIndex <= log.commitIndex(),
                 "R1: entries are applied once committed, and kept until then");
         long index = appliedIndex;
         awaitsDisk = false;
-        for (; index < log.commitIndex(); index++) {
+        for (; index < limitIndex; index++) {
             if (index > appliedIndex && checkpointer.wantsCutAt(index)) break;
             if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= maxBytes) break;
             if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;

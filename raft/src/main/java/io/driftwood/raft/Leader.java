@@ -55,6 +55,7 @@ final class Leader implements Role {
     private final long term;
     private final ReadIndex readIndex;
     private final Reconfigurer reconfigurer;
+    private final DomainQuorum domains;
     private final WriteHold hold;
     private final long firstIndex;
 
@@ -102,6 +103,7 @@ final class Leader implements Role {
         muteNs = context.nowNs();
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
+        domains = new DomainQuorum(member);
         hold = new WriteHold(context.clock());
         if (recovered != null) change(recovered);
         else if (log.lastIndex() == 1 && context.marksFoundings().getAsBoolean()) markFounding();
@@ -147,9 +149,12 @@ final class Leader implements Role {
         return log.commitIndex() >= Math.max(firstIndex, log.configurationIndex());
     }
 
-    /** R8. A full-restart recovery may name voters that have nothing yet. */
+    /**
+     * R8. A full-restart recovery may name voters that have nothing yet. And a member that has been removed may have the only copy
+     * outside one domain, until the entry that removed it is in two (R13).
+     */
     boolean isEstablished() {
-        return isConfigurationCommitted()
+        return domains.confirmableIndex() >= Math.max(firstIndex, log.configurationIndex())
                 && followers.stream().allMatch(progress -> !progress.isVoter() || progress.matchIndex() >= firstIndex);
     }
 
@@ -163,12 +168,13 @@ final class Leader implements Role {
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
         int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
-        if (full && log.bytes(log.commitIndex(), log.lastIndex()) < MAX_APPENDS_IN_FLIGHT * settings.appendBytes())
-            window = MAX_SLOW_ENTRIES;
+        if (full
+                && log.bytes(domains.confirmableIndex(), log.lastIndex())
+                        < MAX_APPENDS_IN_FLIGHT * settings.appendBytes()) window = MAX_SLOW_ENTRIES;
         return serving != null
                 && transferee == null
                 && !hold.isHolding()
-                && (log.lastIndex() - log.commitIndex() < window || isSlowToCommit())
+                && (log.lastIndex() - domains.confirmableIndex() < window || isSlowToCommit())
                 && member.applier().isKeepingUp()
                 && context.storage().hasRoom();
     }
@@ -178,8 +184,8 @@ final class Leader implements Role {
      * intervals, while they hold no more than half as much as a window of full appends.
      */
     private boolean isSlowToCommit() {
-        return log.lastIndex() - log.commitIndex() < MAX_SLOW_ENTRIES
-                && log.bytes(log.commitIndex(), log.lastIndex())
+        return log.lastIndex() - domains.confirmableIndex() < MAX_SLOW_ENTRIES
+                && log.bytes(domains.confirmableIndex(), log.lastIndex())
                         < settings.entriesInFlight() * settings.appendBytes() / 2
                 && context.clock().reached(appendedNs + SLOW_ENTRY_GAP_NS);
     }
@@ -289,7 +295,12 @@ final class Leader implements Role {
         consensus.durable(log.durableIndex());
         consensus.accepted(header, index);
         // Applied now rather than at the end of the turn, so that the replies and the next batch leave in this one.
-        if (log.commitIndex() > seenCommitIndex) apply();
+        if (log.commitIndex() > seenCommitIndex || awaitsAnotherDomain()) apply();
+    }
+
+    /** R13. Whether an entry of this term is committed, and can't be confirmed yet. */
+    private boolean awaitsAnotherDomain() {
+        return log.commitIndex() >= firstIndex && domains.confirmableIndex() < log.commitIndex();
     }
 
     private void overtake(Progress quick, boolean byReads) {
@@ -319,13 +330,22 @@ final class Leader implements Role {
             waitingSinceNs = context.nowNs();
             late = false;
         }
+        domains.advance(followers);
+        // R13. Until it serves it answers nobody, so it applies as a follower does. The directory's leader may have to,
+        // to
+        // learn where its members are.
+        long limitIndex = serving == null ? log.commitIndex() : domains.confirmableIndex();
         // M4. Each acknowledgement comes here, and no heartbeat leaves until the turn ends. So they share one slice's
         // time.
         long startNs = context.loop().nanoTime();
-        boolean more = appliedForNs > Applier.SLICE_NS || member.applier().advance(true);
+        boolean more = appliedForNs > Applier.SLICE_NS || member.applier().advance(true, limitIndex);
         appliedForNs += context.loop().nanoTime() - startNs;
         StateMachine machine = member.applier().machine();
-        if (serving == null && machine != null && member.applier().appliedIndex() >= firstIndex) {
+        long appliedIndex = member.applier().appliedIndex();
+        if (serving == null
+                && machine != null
+                && appliedIndex >= firstIndex
+                && appliedIndex <= domains.confirmableIndex()) {
             serving = machine;
             member.note("leads");
             peer.timer().led();
@@ -359,13 +379,15 @@ final class Leader implements Role {
         late = log.commitIndex() < log.lastIndex() && context.clock().reached(waitingSinceNs + hedgeNs);
         boolean feedsAll =
                 late || (readIndex.isNear() && !context.savesPackets().getAsBoolean());
+        boolean isHeld = awaitsAnotherDomain();
         for (int i = 0; i < followers.size(); i++) {
             Progress progress = followers.get(i);
             // R4. A deposed leader can name a learner, but not commit that. Were it to fill the learner's empty disk
             // with its own old log, a full-restart recovery would not see that the disk had been lost.
             if (log.commitIndex() >= log.configurationIndex()) progress.admit();
             if (progress.isAdmitted())
-                more |= progress.advance(progress.eager || (feedsAll && progress.isVoter()) || progress == transferee);
+                more |= progress.advance(
+                        progress.eager || isHeld || (feedsAll && progress.isVoter()) || progress == transferee);
         }
         readIndex.sendRequests(followers, hedgeNs);
         return more;
@@ -389,7 +411,7 @@ final class Leader implements Role {
     }
 
     String problem() {
-        return reconfigurer.problem(this);
+        return awaitsAnotherDomain() && domains.isStuck() ? domains.problem() : reconfigurer.problem(this);
     }
 
     /** CheckQuorum (thesis 6.2): whether a majority still answers. A leader that can speak but not hear must make way. */
@@ -432,10 +454,10 @@ final class Leader implements Role {
             transferee = null;
             return true;
         }
-        // One that its disk holds up may never apply the rest, and would keep the group waiting for as long.
+        // One that its disk or R13 holds up may never apply the rest, and would keep the group waiting for as long.
         // One that has yet to serve owes no replies, so it need not apply anything.
         long doneIndex = serving == null ? log.commitIndex() : member.applier().appliedIndex();
-        boolean isDone = doneIndex == last || member.isHeldUpByDisk();
+        boolean isDone = doneIndex == last || member.isHeldUpByDisk() || domains.isStuck();
         if (voter.matchIndex() == last
                 && isDone
                 && context.clock().reached(timeoutNowSentNs + settings.heartbeatNs() / 2)) {

@@ -348,7 +348,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         // These come first, since the machine may be on the other thread again afterwards.
         if (deferredReview != null && applier.isBetweenEntries()) deferredReview.run();
         boolean tidied = applier.tidy(isElected());
-        return (!isElected() && applier.advance(false)) || tidied;
+        return (!isElected() && applier.advance(false, log.commitIndex())) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {

@@ -10,15 +10,20 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.Site;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all the members on one node share.
  *
  * @param process the node, and the incarnation that a placement names when it makes this process a founder
  * @param catchUp the rate of what is sent to members that are far behind
+ * @param sites see {@link Replication#locate}
  * @param marksFoundings see {@link Replication#markFoundings}
  * @param savesPackets see {@link Replication#savePackets}
  * @param testifies see {@link Replication#FAREWELLS_SINCE}
@@ -38,6 +43,7 @@ record RaftContext(
         Packer packer,
         Pledges pledges,
         Outwaited outwaited,
+        Supplier<IntFunction<@Nullable Site>> sites,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
         BooleanSupplier testifies,

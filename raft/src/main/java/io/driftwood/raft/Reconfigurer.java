@@ -196,7 +196,7 @@ final class Reconfigurer {
         return configuration.withLearner(successor);
     }
 
-    /** Only to the very voters that it has left, since the leader knows no hosts, and any others might give one a majority. */
+    /** Only to the very voters that it has left, since any others might give one host a majority. */
     private boolean isReturning(Progress learner) {
         Set<Integer> voters =
                 new HashSet<>(Configuration.nodes(log.configuration().voters()));

@@ -22,6 +22,7 @@ import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Site;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.TermCheckReplyMessage;
 import java.util.ArrayList;
@@ -75,6 +76,9 @@ public final class Replication {
 
     private IntPredicate awaitsWitness = _ -> false;
 
+    /** The directory has to serve before there is a map, to make the first. Until then no nodes are known to be apart. */
+    private IntFunction<@Nullable Site> sites = _ -> Site.ofHost("");
+
     /**
      * Brings back a recovering member for each group in the storage.
      *
@@ -103,6 +107,7 @@ public final class Replication {
                 new Packer(),
                 new Pledges(storage),
                 new Outwaited(),
+                () -> sites,
                 () -> marksFoundings,
                 () -> savesPackets,
                 () -> saysFarewell,
@@ -170,6 +175,11 @@ public final class Replication {
         }
     }
 
+    /** R13. Says where each node is, or null for one that the map does not list. Call it again when an answer changes. */
+    public void locate(IntFunction<@Nullable Site> latest) {
+        sites = latest;
+    }
+
     /** Has a member that has just founded its group stand only in later terms than this, which may have had a leader. */
     public void skipTo(int group, long term) {
         Member member = byGroup.get(group);
@@ -199,6 +209,12 @@ public final class Replication {
         Member member = byGroup.get(group);
         RaftLog log = member == null || member.isRemoved() ? null : member.log();
         return log == null || log.commitIndex() == 0 ? null : log.positionAt(log.commitIndex());
+    }
+
+    /** The last entry of a group's that is on the disk here. */
+    public RaftLog.EntryId synced(int group) {
+        RaftLog log = Objects.requireNonNull(byGroup.get(group)).log();
+        return new RaftLog.EntryId(log.termAt(log.durableIndex()), log.durableIndex());
     }
 
     /** Takes a node's word that the group has committed so far. No recovery goes on without that, and a member that has done so stops. */

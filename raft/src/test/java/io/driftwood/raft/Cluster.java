@@ -11,6 +11,7 @@ import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.raft.recovery.Outlook;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class Cluster {
     long jitterNs = 1;
     boolean writing = true;
     GroupPlacement placement;
+    IntFunction<@Nullable Site> sites = node -> Site.ofHost("h" + node);
 
     /**
      * The nodes whose disks have been lost since the group was last whole. If it waits for one of them while it is
@@ -87,6 +90,11 @@ final class Cluster {
 
     void place(int epoch, int... on) {
         place(new GroupPlacement(Arrays.stream(on).boxed().toList(), epoch, placement.heir(), List.of()));
+    }
+
+    void locate(IntFunction<@Nullable Site> next) {
+        sites = next;
+        for (TestNode node : nodes) node.deliver(replication -> replication.locate(next));
     }
 
     void isolate(int id) {

@@ -69,6 +69,7 @@ final class TestNode {
                     storage,
                     group -> cluster.history.new Machine(group),
                     cluster.settings);
+            replication.locate(cluster.sites);
             replication.keepTo(Replication.FAREWELLS_SINCE);
         }
 
@@ -213,6 +214,11 @@ final class TestNode {
         if (process != null) return;
         process = new Boot();
         place(cluster.placement);
+    }
+
+    /** As a node whose map is from before the group was made. */
+    void startUnplaced() {
+        process = new Boot();
     }
 
     void restartWithin(long memoryBytes, long waitMs) {

@@ -44,6 +44,7 @@ public final class Simulation {
     private static final int PROTECTED_ROOT_PERCENT = 25;
     private static final int WIDE_OBJECT_PERCENT = 15;
     private static final int STAGED_RACE_PERCENT = 30;
+    private static final int SHARED_DOMAINS_PERCENT = 25;
 
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
@@ -104,6 +105,7 @@ public final class Simulation {
         race = isRoomy && random.chance(STAGED_RACE_PERCENT)
                 ? new StagedRace(net, random.split(), shadows, workload)
                 : null;
+        if (random.chance(SHARED_DOMAINS_PERCENT)) cluster.shareDomains(random.split());
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 

@@ -184,7 +184,7 @@ final class PlacementModel {
         long usableBytes;
         int members;
 
-        /** Of a host: the levels at which its nodes have different labels, as in a trial cluster on one machine. */
+        /** Of a host of a trial cluster: the levels at which its nodes have different labels. */
         private final Set<Site.Level> spanned = EnumSet.noneOf(Site.Level.class);
 
         boolean isDown() {
@@ -279,7 +279,7 @@ final class PlacementModel {
             return sharing;
         }
 
-        /** A host is in one rack and one zone, even if a node on it has not been told which, unless its other nodes name several. */
+        /** A host is in one rack and one zone, even if a node on it has not been told which, unless it stands for several in a trial. */
         private static boolean shareUnlabelled(NodeModel one, NodeModel other, Site.Level level) {
             return one.host == other.host
                     && (one.entry.site().label(level).isEmpty()
@@ -321,6 +321,9 @@ final class PlacementModel {
         highestShard = map.highestShard();
         Map<String, FailureDomain> domains = new HashMap<>();
         Map<String, String> labelsOfHosts = new HashMap<>();
+        // With enough hosts to keep members apart, a stray label, such as a dead node's, must not let two share one.
+        boolean isTrial =
+                map.nodes().stream().map(node -> node.site().host()).distinct().count() < REPLICATION_FACTOR;
         for (NodeEntry listed : map.nodes()) {
             NodeModel node = new NodeModel(
                     listed,
@@ -328,7 +331,7 @@ final class PlacementModel {
                     seen);
             nodes.add(node);
             byId.put(listed.id(), node);
-            noteLabels(node, labelsOfHosts);
+            if (isTrial) noteLabels(node, labelsOfHosts);
             node.zone.nodes++;
             if (!node.isUsable()) continue;
             usable.add(node);

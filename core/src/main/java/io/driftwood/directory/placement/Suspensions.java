@@ -79,7 +79,10 @@ final class Suspensions {
                 .toArray();
     }
 
-    /** The leader knows no sites, and would keep it until every new member votes. Its site could confirm writes alone meanwhile. */
+    /**
+     * The leader would keep it until every new member votes. Its site could commit alone meanwhile, which confirms nothing (R13), but
+     * to lose that site would then take a salvage.
+     */
     private IntStream crowdingADomain(List<NodeModel> staying) {
         if (all.size() == group.members.size()) return IntStream.empty();
         List<NodeModel> voters = staying.stream().filter(group::votes).toList();

@@ -36,6 +36,9 @@ public final class RaftLog {
 
     private static final int RECENT_ENTRIES = 2048;
 
+    /** A term and an index name one entry. */
+    public record EntryId(int term, long index) {}
+
     private final Storage storage;
     private final GroupLog stored;
     private final EntryCache cache;

@@ -38,6 +38,10 @@ public final class Cluster implements AutoCloseable {
     final SimulatedNetwork net;
     List<LoopCounts> loops = List.of(LoopCounts.ONE);
     boolean beganEmpty = true;
+    /** Null unless machines share domains. */
+    @Nullable
+    SharedDomains domains;
+
     Consumer<Machine> beforeStart = _ -> {};
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
@@ -113,6 +117,11 @@ public final class Cluster implements AutoCloseable {
     /** Each node that starts from now on takes one of these, so it may come back with more loops or fewer. */
     public void loops(List<LoopCounts> choices) {
         loops = choices;
+    }
+
+    /** Call it before any node has started. */
+    public void shareDomains(SeededRandom own) {
+        domains = new SharedDomains(world, own);
     }
 
     /** The task is given each machine whose node is about to start. */

@@ -87,6 +87,7 @@ public final class Machine {
                 started.logs(),
                 disk,
                 cluster.tuning.storage().diskBytes());
+        Runnable domains = cluster.domains == null ? () -> {} : cluster.domains.check.started(started, settings.site());
         afterTurn = () -> {
             if (!isChecked) {
                 cluster.observe(started);
@@ -98,6 +99,7 @@ public final class Machine {
             cluster.observe(started);
             if (cluster.beganEmpty) copies.afterTurn(cluster.map());
             bound.afterTurn();
+            domains.run();
         };
         // Former programs' frames may still be on their way. A real node closes such a connection, and any other bad
         // frame is a bug.
@@ -111,7 +113,7 @@ public final class Machine {
         return new NodeSettings(
                 Cluster.NAME,
                 host.address(),
-                new Site(host.zone(), "", host.toString()),
+                cluster.domains == null ? new Site(host.zone(), "", host.toString()) : cluster.domains.siteOf(this),
                 cluster.seeds(),
                 tuning.memoryLimitBytes(),
                 tuning.directory(),
