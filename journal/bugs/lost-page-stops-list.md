@@ -17,3 +17,5 @@ To put a full page of nulls there was rejected. It would give no index twice, bu
 **Tests.** In `AfterALossTest`, `aListWhosePageWasLostIsShorterAndGrowsAgain` fails without a fix, and `aListsLostMiddlePageHidesNoLaterOne` with the first one.
 
 **Cost.** One more read for each part from before a loss, once in each program. Once a lost last branch has been replaced, its elements read as null.
+
+**Since then** that fix has been replaced by [a repair at `open`](../salvaged-lists.md).

@@ -213,9 +213,14 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().map.ancestry().reservedTypes();
     }
 
+    /** The same for how many salvages may have lost writes. */
+    public int era() {
+        return engine().topology().map.ancestry().era();
+    }
+
     /** The same for whether any salvage may have lost writes. */
     public boolean hasHadLoss() {
-        return engine().topology().map.ancestry().era() > 0;
+        return era() > 0;
     }
 
     /** The same for whether an object may have been made before such a salvage. */

@@ -176,7 +176,7 @@ class AfterALossTest {
             Ref header = requireNonNull(after.raw().getRoot(name));
             HeapList<Booking> list = HeapList.open(schema, header, Booking.class);
             if (name.equals("walked")) assertEquals(1, list.findPages());
-            assertThrows(LostException.class, () -> list.get(after, 0));
+            assertThrows(IndexOutOfBoundsException.class, () -> list.get(after, 0));
             assertEquals(0, list.add(after, new Booking(1, 1)));
             HeapList<Booking> same = HeapList.open(schema, header, Booking.class);
             after.update(tx -> same.append(tx, new Booking(2, 2)));
@@ -218,7 +218,7 @@ class AfterALossTest {
         assertEquals(new Booking(2, 2), list.get(after, 2));
         assertEquals(3, list.size(after));
         list.findPages();
-        assertThrows(LostException.class, () -> list.get(after, 3));
+        assertThrows(IndexOutOfBoundsException.class, () -> list.get(after, 3));
         assertEquals(3, HeapList.open(schema, header, Booking.class).add(after, new Booking(4, 4)));
         assertEquals(new Booking(4, 4), list.get(after, 3));
         assertThrows(LostException.class, () -> list.get(after, 1));

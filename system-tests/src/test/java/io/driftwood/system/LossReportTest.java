@@ -47,20 +47,9 @@ class LossReportTest {
                 lost = Refs.format(object.id());
                 holder = Refs.format(order.id());
             }
-            int[] numbers = IntStream.of(doomed.nodes()).map(cluster::numberOf).toArray();
-            IntStream.of(numbers).forEach(cluster::kill);
-            String seeds = " --seeds "
-                    + join(IntStream.rangeClosed(1, 6)
-                            .mapToObj(cluster::address)
-                            .toArray());
-            String salvage = "salvage --cluster second" + seeds + " --without "
-                    + join(IntStream.of(doomed.nodes()).boxed().toArray());
-            Matcher accept =
-                    Pattern.compile("--force --accept-loss [0-9,]*[0-9]").matcher(driftwood.succeeds(salvage));
-            assertTrue(accept.find());
-
+            String seeds = seedsOf(cluster);
             driftwood.succeeds(
-                    salvage + " " + accept.group(),
+                    killAndPlanSalvage(driftwood, cluster, doomed),
                     "no copy left, and are now empty",
                     lost,
                     "the named root \"direct\"",
@@ -72,8 +61,24 @@ class LossReportTest {
         }
     }
 
+    private static String seedsOf(LocalCluster cluster) {
+        return " --seeds "
+                + join(IntStream.rangeClosed(1, 6).mapToObj(cluster::address).toArray());
+    }
+
+    /** Returns the command that accepts the loss. */
+    static String killAndPlanSalvage(Commands driftwood, LocalCluster cluster, ClusterStatus.Group doomed) {
+        int[] numbers = IntStream.of(doomed.nodes()).map(cluster::numberOf).toArray();
+        IntStream.of(numbers).forEach(cluster::kill);
+        String salvage = "salvage --cluster second" + seedsOf(cluster) + " --without "
+                + join(IntStream.of(doomed.nodes()).boxed().toArray());
+        Matcher accept = Pattern.compile("--force --accept-loss [0-9,]*[0-9]").matcher(driftwood.succeeds(salvage));
+        assertTrue(accept.find());
+        return salvage + " " + accept.group();
+    }
+
     /** Nodes fall into trios only if they arrive together. Otherwise the two may share one, which leaves the first its majority. */
-    private static ClusterStatus.Group apartFrom(int shard, ClusterStatus status) {
+    static ClusterStatus.Group apartFrom(int shard, ClusterStatus status) {
         List<Integer> nodes =
                 IntStream.of(status.shards().get(shard - 1).nodes()).boxed().toList();
         return Collections.min(

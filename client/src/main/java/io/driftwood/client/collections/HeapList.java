@@ -69,7 +69,7 @@ public final class HeapList<T> implements AutoCloseable {
         View header = Format2.readHeader(schema, scope, found);
         if (header.type() == Parts.LIST && header.bytesCount() > 0)
             ElementTypes.expect(scope.raw(), header.getString(0), type);
-        return new ListPages(heap, header);
+        return new ListPages(heap, header, scope.raw().deadline());
     }
 
     private ListPages pages(@Nullable Context caller) {
@@ -417,7 +417,7 @@ public final class HeapList<T> implements AutoCloseable {
     private boolean isInside(@Nullable Context caller, long index) {
         if (index >= 0 && index < pages(caller).knownSize.get()) return true;
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
-            return index >= 0 && end(scope).isAfter(scope, index);
+            return index >= 0 && index < learnSize(scope);
         }
     }
 

@@ -8,7 +8,6 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Deferred;
-import io.driftwood.client.LostException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
@@ -30,19 +29,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>A page counts the elements that it holds. Appends start only at a page whose predecessors are all full, and full pages stay full.
  *   <li>The page's shard gives each append the next field (X13), so appends don't conflict with each other.
  *   <li>One that finds the page full goes on to the next. The header has a hint of which that is, for a program that is far behind.
- *   <li>A lost page counts as full if a later part is linked. Otherwise the list ends there, and an append replaces it.
  * </ol>
  */
 record ListEnd<T>(Schema schema, ListPages pages) {
     /** The first page that is not full, at the instant when it held {@code used}. */
     private record End(int page, int used) {}
-
-    /** What to do if the list ends at a lost part. */
-    private enum IfLost {
-        THROW,
-        END_THERE,
-        REPLACE
-    }
 
     /** How many elements an attempt at a transaction has appended. */
     private static final class Appended implements Deferred {
@@ -66,23 +57,9 @@ record ListEnd<T>(Schema schema, ListPages pages) {
     }
 
     long size(TypedScope scope) {
-        return size(scope, IfLost.END_THERE);
-    }
-
-    private long size(TypedScope scope, IfLost ifLost) {
-        long size = indexOf(end(scope, ifLost));
+        long size = indexOf(end(scope));
         learn(size);
         return size;
-    }
-
-    /** Throws if the index may have been that of an element at the list's lost end. */
-    boolean isAfter(TypedScope scope, long index) {
-        try {
-            return index < size(scope, IfLost.THROW);
-        } catch (LostException lost) {
-            if (index < size(scope)) return true;
-            throw lost;
-        }
     }
 
     long size(TypedTransaction tx) {
@@ -95,9 +72,7 @@ record ListEnd<T>(Schema schema, ListPages pages) {
             long size = Math.max(pages.knownSize.get(), (long) pages.fullPages.get() * pages.pageSize);
             End end = new End((int) (size / pages.pageSize), (int) (size % pages.pageSize));
             try {
-                Ref page = pageUnlessLost(scope, end);
-                if (page != null) return addAt(scope, end, page, element);
-                size(scope, IfLost.REPLACE);
+                return addAt(scope, end, pageAt(scope, end), element);
             } catch (ConflictException pageIsFull) {
                 // The scope is for this one call, so its deadline is the time that is left.
                 if (scope.raw().deadline().toMillis() == 0) throw Parts.lostRace();
@@ -129,14 +104,6 @@ record ListEnd<T>(Schema schema, ListPages pages) {
 
     private Appended appendedBy(TypedTransaction tx) {
         return tx.raw().deferred(pages.header(), Appended.class, Appended::new);
-    }
-
-    private @Nullable Ref pageUnlessLost(TypedScope scope, End end) {
-        try {
-            return pageAt(scope, end);
-        } catch (LostException lost) {
-            return null;
-        }
     }
 
     private long addAt(TypedScope scope, End end, Ref page, EntryWrite.Value<T> element) {
@@ -180,10 +147,11 @@ record ListEnd<T>(Schema schema, ListPages pages) {
         pages.fullPages.accumulateAndGet((int) (size / pages.pageSize), Math::max);
     }
 
-    private End end(TypedScope caller, IfLost ifLost) {
+    private End end(TypedScope caller) {
         Scope scope = caller.raw();
         for (int number = pages.fullPages.get(); number < MAX_PAGES; number = pages.fullPages.get()) {
-            int used = usedIn(caller, number, ifLost);
+            Ref page = pages.find(caller, number);
+            int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
             if (used < pages.pageSize) return new End(number, used);
             pages.fullPages.accumulateAndGet(
                     Math.max(number + 1, (int) scope.getLong(pages.header(), FULL_PAGES)), Math::max);
@@ -191,22 +159,9 @@ record ListEnd<T>(Schema schema, ListPages pages) {
         return new End(MAX_PAGES, 0);
     }
 
-    private int usedIn(TypedScope caller, int number, IfLost ifLost) {
-        try {
-            Ref page = pages.find(caller, number);
-            return page == null
-                    ? pages.initiallyUsed(number)
-                    : (int) caller.raw().getLong(page, USED);
-        } catch (LostException lost) {
-            if (pages.goesOnAfterLost(caller, number, ifLost == IfLost.REPLACE)) return pages.pageSize;
-            if (ifLost == IfLost.THROW) throw lost;
-            return pages.initiallyUsed(number);
-        }
-    }
-
     private End committedEnd(TypedTransaction tx) {
         try (TypedScope scope = schema.in(Parts.scopeFor(schema.heap(), tx))) {
-            return end(scope, IfLost.REPLACE);
+            return end(scope);
         }
     }
 

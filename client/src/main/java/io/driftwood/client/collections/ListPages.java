@@ -3,7 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.LostException;
+import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a list's pages, and makes them when they are first needed. As with the blocks of an inode, a short list needs no
- * branches. A link never changes once it is set, so the program keeps each one that it has seen. Only one to a lost part at the end is
- * replaced, and that is never kept.
+ * branches. A link never changes once it is set, so the program keeps each one that it has seen. Those that a salvage has left dead
+ * are {@link ListRepair repaired} before that.
  *
  * <pre>
  * header -> page 0
@@ -42,8 +42,12 @@ final class ListPages implements AutoCloseable {
     static final int FULL_PAGES = 2;
     static final int USED = 0;
 
+    /** One more of the header's, which only a list that has been through a salvage has. */
+    static final int REPAIRED_IN_ERA = 3;
+
+    static final int FAN_OUT = 1024;
+
     private static final int HEADER_FIELDS = 3;
-    private static final int FAN_OUT = 1024;
     private static final int MIN_FIRST_PAGE = 4;
     private static final Duration MAX_WAIT_FOR_ROOM = Duration.ofSeconds(2);
 
@@ -65,21 +69,24 @@ final class ListPages implements AutoCloseable {
     /** @param children none, for a page */
     private record Part(Ref ref, AtomicReferenceArray<@Nullable Part> children) {}
 
-    ListPages(Driftwood heap, View header) {
+    /** @param deadline for each request of a repair */
+    ListPages(Driftwood heap, View header, Duration deadline) {
         Parts.expect(header, header.type() == Parts.LIST && hasShape(header), "a list");
+        long leastSize = ListRepair.ifDue(heap, deadline, header);
         this.heap = heap;
         this.kept = heap.scope();
         this.header = new Part(kept.keep(header.ref()), new AtomicReferenceArray<>(HEADER_FIELDS));
         this.pageSize = (int) header.getLong(PAGE_SIZE);
         this.initialSize = header.getLong(INITIAL_SIZE);
-        this.knownSize = new AtomicLong(initialSize);
-        this.fullPages = new AtomicInteger((int) header.getLong(FULL_PAGES));
-        this.hintedPages = new AtomicInteger(fullPages.get());
+        this.knownSize = new AtomicLong(leastSize);
+        this.hintedPages = new AtomicInteger((int) header.getLong(FULL_PAGES));
+        this.fullPages = new AtomicInteger(Math.max(hintedPages.get(), (int) (leastSize / pageSize)));
         this.making = new SingleFlight(heap);
     }
 
     private static boolean hasShape(View header) {
-        return header.refCount() == HEADER_FIELDS && header.longCount() == FULL_PAGES + 1;
+        return header.refCount() == HEADER_FIELDS
+                && (header.longCount() == FULL_PAGES + 1 || header.longCount() == REPAIRED_IN_ERA + 1);
     }
 
     static Draft header(long size, int pageSize) {
@@ -143,70 +150,13 @@ final class ListPages implements AutoCloseable {
             @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         try (Scope scope = Parts.scopeFor(heap, caller)) {
             Ref found = scope.getRef(parent.ref, field);
-            if (found != null) checkNotLost(scope, found);
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
             if (found == null && caller instanceof TypedTransaction tx) {
                 found = linkIfThereIsRoom(tx, parent.ref, field, page, fanOut);
                 if (found == null) found = follow(tx, parent.ref, field);
             }
-            if (found != null && page == 0 && fullPages.get() > 0 && heap.hasHadLoss()) growAgain(scope, found);
             return remember(parent, field, found, fanOut);
         }
-    }
-
-    /**
-     * For a page that was found to be lost, itself or with its branch. Tells whether a later part is linked, which shows that it was full.
-     *
-     * @param replaces whether an empty part takes the lost one's place otherwise. That is one step, since others may go by that link
-     */
-    boolean goesOnAfterLost(Context caller, int page, boolean replaces) {
-        try (Scope scope = Parts.scopeFor(heap, caller)) {
-            return goesOnAfterLost(scope, page, replaces);
-        }
-    }
-
-    private boolean goesOnAfterLost(Scope scope, int page, boolean replaces) {
-        List<Integer> path =
-                page == 0 ? List.of(0) : page < FAN_OUT ? List.of(1, page) : List.of(2, page / FAN_OUT, page % FAN_OUT);
-        Ref part = header.ref;
-        for (int depth = 0; depth < path.size() && part != null; depth++) {
-            View parent = scope.read(part);
-            int field = path.get(depth);
-            for (int later = field + 1; later < parent.refCount(); later++)
-                if (parent.getRef(later) != null) return true;
-            Ref child = parent.getRef(field);
-            if (child != null && isLost(scope, child)) {
-                int fanOut = depth == path.size() - 1 ? 0 : FAN_OUT;
-                if (replaces)
-                    Parts.reshape(
-                            () -> scope.compareAndSetRef(parent.ref(), field, child, makeEmpty(scope, page, fanOut)));
-                return false;
-            }
-            part = child;
-        }
-        return false;
-    }
-
-    private void checkNotLost(Scope scope, Ref part) {
-        if (heap.mayBeFromBeforeALoss(part)) scope.getRef(part, 0);
-    }
-
-    private boolean isLost(Scope scope, Ref part) {
-        try {
-            checkNotLost(scope, part);
-            return false;
-        } catch (LostException lost) {
-            return true;
-        }
-    }
-
-    /** A loss may have undone the first page's growth, and not the header's word that it is full, so no append will grow it. */
-    private void growAgain(Scope scope, Ref first) {
-        if (scope.read(first).refCount() >= pageSize) return;
-        Parts.reshape(() -> {
-            scope.grow(first, pageSize, 1, 0);
-            return first;
-        });
     }
 
     /** Were the transaction to see that it is missing, and then to write there, its own link would fail its validation. */
@@ -239,7 +189,11 @@ final class ListPages implements AutoCloseable {
                 ? Draft.of(Parts.LIST_BRANCH, fanOut, 0, 0)
                 : Draft.of(Parts.LIST_PAGE, fieldsFor(page, initiallyUsed(page)), 0, 0)
                         .longs(initiallyUsed(page));
-        return scope.allocate(Parts.inTurn(heap, (long) header.ref.hashCode() + page), empty);
+        return scope.allocate(placeOf(heap, header.ref, page), empty);
+    }
+
+    static Place placeOf(Driftwood heap, Ref header, int page) {
+        return Parts.inTurn(heap, (long) header.hashCode() + page);
     }
 
     private @Nullable Part remember(Part parent, int field, @Nullable Ref child, int fanOut) {
@@ -250,30 +204,18 @@ final class ListPages implements AutoCloseable {
 
     /** Learns every link, and returns how many objects the list itself is made of. */
     long findAll() {
-        try {
-            reach(null, 0, false); // It may have to grow again.
-        } catch (LostException leftToItsReaders) {
-            // The other pages are still of use.
-        }
-        return findBelow(header, -1, 0);
+        return findBelow(header, -1);
     }
 
-    /**
-     * @param depth how many branches lie between it and its pages. For the header, that depends on the field
-     * @param first the page that its first field leads to
-     */
-    private long findBelow(Part parent, int depth, int first) {
+    /** @param depth how many branches lie between it and its pages. For the header, that depends on the field */
+    private long findBelow(Part parent, int depth) {
         long objects = 1;
         try (Scope scope = heap.scope()) {
             View view = scope.read(parent.ref);
             for (int field = 0; field < view.refCount(); field++) {
                 int below = parent == header ? field : depth;
-                int page = parent == header ? 0 : first + field * (below == 0 ? 1 : FAN_OUT);
-                Ref link = view.getRef(field);
-                boolean isFullPage = below == 0 && page < fullPages.get();
-                if (link != null && !isFullPage && isLost(scope, link)) continue;
-                Part child = remember(parent, field, link, below == 0 ? 0 : FAN_OUT);
-                if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1, page);
+                Part child = remember(parent, field, view.getRef(field), below == 0 ? 0 : FAN_OUT);
+                if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1);
             }
         }
         return objects;
