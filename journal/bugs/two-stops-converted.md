@@ -22,6 +22,8 @@ The script then passes with and without the times, and so does its control. The 
 keep no word of each other. One also passes if its times are lost and the later nodes were never restarted together. To refuse on the files' times alone would refuse most clusters that were stopped in turn, and teach their operators to vouch without looking.
 References are still compared by slot alone, so such a mixture may also point to a freed object.
 
-**Tests.** `OneStopTest.shardsThatDifferInBothCycleAndTimeAreOfTwoStops` and `twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes`. Only the script shows that the reader finds a restart. `twoStopsAreToldApartThoughNoCycleBeganBetweenThem` is expected to fail.
+**Mitigation.** The evidence that a fix needs was never stored, so `OneStop` gets no further signs. For these formats `convert` always prints each node's last write, and with five nodes or more it needs the operator's word, `--one-stop`. Among fewer, any two shards share two nodes, so a mixture shows among one shard's copies. The word is a new option because `--allow-staggered` switches the signs off, and they can only show with five nodes: to demand that one would have made them dead code.
 
-**Cost.** A cluster of five or more nodes that was stopped in turn or just after a start, or whose clocks differ, may need `--allow-staggered`.
+**Tests.** `ConvertTest.fiveNodesOfAReleaseThatKeptNoProofNeedTheOperatorsWord`, `OneStopTest.shardsThatDifferInBothCycleAndTimeAreOfTwoStops` and `twoStopsAreToldApartThoughTheirFilesHaveLostTheirTimes`. Only the script shows that the reader finds a restart. `twoStopsAreToldApartThoughNoCycleBeganBetweenThem` is expected to fail.
+
+**Cost.** A cluster of five or more nodes needs `--one-stop`. One that was stopped in turn or just after a start, or whose clocks differ, may need `--allow-staggered`.

@@ -66,6 +66,13 @@ final class ConvertCommand implements Runnable {
     private String name = "";
 
     @Option(
+            names = "--one-stop",
+            scope = ScopeType.INHERIT,
+            description =
+                    "You vouch that the directories are of one stop. Formats 2 and 3 need it for 5 or more nodes.")
+    private boolean isOneStop;
+
+    @Option(
             names = "--allow-staggered",
             scope = ScopeType.INHERIT,
             description =
@@ -82,6 +89,7 @@ final class ConvertCommand implements Runnable {
     private void with(Work work) {
         Consumer<String> print = System.out::println;
         try (var converter = new Converter(release, print, isVerbose ? print : _ -> {})) {
+            if (isOneStop) converter.vouchForOneStop();
             if (allowsStaggered) converter.allowStaggered();
             work.run(converter);
         } catch (IOException e) {

@@ -32,6 +32,7 @@ public final class Converter implements AutoCloseable {
     private final int blockBytes;
     private @Nullable Release release;
     private boolean allowsStaggered;
+    private boolean isVouchedFor;
 
     /**
      * @param release where the earlier release is, or null to build it from this checkout's history
@@ -53,11 +54,20 @@ public final class Converter implements AutoCloseable {
     /** The operator vouches that the directories are of one stop, though their nodes ended at different times. */
     public void allowStaggered() {
         allowsStaggered = true;
+        isVouchedFor = true;
+    }
+
+    /** The operator vouches that the directories are of one stop. They are still refused if they show signs of two. */
+    public void vouchForOneStop() {
+        isVouchedFor = true;
     }
 
     ConversionPlanner planner(int format, List<Survey> surveys, Set<String> without) {
         var planner = new ConversionPlanner(surveys, without);
-        if (!allowsStaggered && !ReleasedFormat.of(format).checksBackups()) planner.checkStoppedTogether();
+        if (ReleasedFormat.of(format).checksBackups()) return planner;
+        for (Survey survey : surveys) progress.accept(OneStop.lastWrite(survey));
+        if (!allowsStaggered) planner.checkStoppedTogether();
+        if (!isVouchedFor) OneStop.checkNeedsNoWord(surveys.size() + without.size());
         return planner;
     }
 

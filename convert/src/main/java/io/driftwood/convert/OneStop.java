@@ -21,6 +21,9 @@ final class OneStop {
     /** Nodes that are told to stop at one moment end up to 3 s apart, since each first tries to hand its groups over. */
     private static final long MAX_STAGGER_MS = 4000;
 
+    /** Among fewer, any two shards of three members share two nodes, and so a mixture shows among the copies of one shard. */
+    private static final int MIN_NODES_TO_HIDE_A_MIXTURE = 5;
+
     private OneStop() {}
 
     /**
@@ -97,6 +100,19 @@ final class OneStop {
                     throw suspect(ahead, behind, "its nodes may have been restarted in between");
             }
         }
+    }
+
+    /** For a release that kept no proof. No further sign could tell every mixture, so the operator is asked, and none is to be added. */
+    static void checkNeedsNoWord(int nodes) {
+        if (nodes >= MIN_NODES_TO_HIDE_A_MIXTURE)
+            throw new ConversionException("that release kept no proof that the directories of " + nodes
+                    + " nodes are from one stop. If some are from an earlier time than the rest, to convert them could"
+                    + " lose data. Compare the times of their last writes, and if you know that they are of one stop, add"
+                    + " --one-stop");
+    }
+
+    static String lastWrite(Survey survey) {
+        return "Last write: " + times(List.of(survey));
     }
 
     private static ConversionException suspect(Copy ahead, Copy behind, String sign) {

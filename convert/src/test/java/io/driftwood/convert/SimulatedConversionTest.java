@@ -127,6 +127,7 @@ class SimulatedConversionTest {
         };
         Set<String> without = new HashSet<>();
         try (var converter = new Converter(release, _ -> {}, interrupter, ReleaseSimulator.BLOCK_BYTES)) {
+            converter.vouchForOneStop();
             while (true) {
                 try {
                     InPlaceConversion.run(converter, top, without, () -> "simulated");
