@@ -10,7 +10,6 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.server.BackupFiles;
 import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.server.disk.TitledFile;
-import io.driftwood.storage.FileFormat;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressLists;
 import java.io.IOException;
@@ -26,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The part of {@code restore} that puts what {@code backup} made on any nodes. */
 final class RestoreLayout {
-    private static final String PLAN_TITLE = "A plan for restoring in Driftwood's format " + FileFormat.VERSION;
+    private static final String PLAN_TITLE = "A plan for restoring in Driftwood's format " + TitledFile.OF_THIS_RELEASE;
 
     @Option(
             names = "--nodes",
@@ -116,7 +115,7 @@ final class RestoreLayout {
     private static void restoreOne(BackupFiles backup, Path planFile, String address, Path to) throws IOException {
         TitledFile file = TitledFile.read(planFile);
         if (!file.title().equals(PLAN_TITLE))
-            throw new CommandException(planFile + " is not a whole plan that this release has made");
+            throw new CommandException(planFile + " is not a whole plan that this release has made. Make it again");
         RestorePlan plan = RestorePlan.read(file.body());
         StagedDirectory.fill(to, backup.directory(), stage -> backup.restore(plan, address, stage));
         System.out.println(to + " is the data directory of " + address + ". " + howToStart(plan));

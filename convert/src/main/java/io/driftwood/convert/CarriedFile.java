@@ -11,19 +11,19 @@ import java.util.function.Consumer;
 
 /** A file that an operator carries between machines. It says what it is, and shows whether it has arrived whole. */
 enum CarriedFile {
-    SURVEY("survey", ", third edition"),
-    PLAN("plan", "");
+    SURVEY("survey", FileFormat.VERSION + ", third edition"),
+    PLAN("plan", TitledFile.OF_THIS_RELEASE);
 
     private final String noun;
-    private final String edition;
+    private final String format;
 
-    CarriedFile(String noun, String edition) {
+    CarriedFile(String noun, String format) {
         this.noun = noun;
-        this.edition = edition;
+        this.format = format;
     }
 
     private String title() {
-        return "A " + noun + " for converting to Driftwood's format " + FileFormat.VERSION + edition;
+        return "A " + noun + " for converting to Driftwood's format " + format;
     }
 
     void write(Path file, Consumer<Writer> body) throws IOException {

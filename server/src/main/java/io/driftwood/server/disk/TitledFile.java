@@ -1,7 +1,9 @@
 package io.driftwood.server.disk;
 
+import io.driftwood.storage.FileFormat;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,9 @@ import java.util.zip.CRC32C;
  * @param title empty if it is not whole
  */
 public record TitledFile(String title, Reader body) {
+    /** Ends the title of a plan. That has a map, whose layout depends on the protocol, so no other release may take it for its own. */
+    public static final String OF_THIS_RELEASE = FileFormat.VERSION + " with protocol " + VersionRange.SPOKEN.newest();
+
     public static void write(Path file, String title, Consumer<Writer> body) throws IOException {
         Writer out = new Writer().string(title);
         body.accept(out);
