@@ -6,7 +6,7 @@
 
 **How it shows.** The object throws `LostException` after a salvage that named its birthplace, but not the shard that it is on. That takes one of these:
 
-1. The loss comes before protocol 10 has been in force for three full cycles. Protocol 9 has no room for a copy's id, and its nodes must be able to read all that is stored.
+1. The loss comes before protocol 10 has been in force for three full cycles. `finish-upgrade` now returns only after those, since a shard reports protocol 9 until its census has ended. Protocol 9 has no room for a copy's id, and its nodes must be able to read all that is stored.
 2. Its birthplace has gone back to before it was made, and its slot has an earlier object that can't move: a part of a collection or a channel, or another migrant's copy. That one is kept, since it may be the only way to much else there.
 3. No surviving node has a map that lists its birthplace, not even the one that holds the copy. So the shard was opened, used and lost before a heartbeat could spread the map. The preview says that such shards would be lost.
 

@@ -47,7 +47,7 @@ public record NodeReport(
 
     /**
      * @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0
-     * @param protocol the version that is in force in as much of a shard's log as it has applied; otherwise 0
+     * @param protocol the version to which a shard has wholly switched, in as much of its log as it has applied; otherwise 0
      */
     public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes, int protocol) {
         void write(Writer out) {

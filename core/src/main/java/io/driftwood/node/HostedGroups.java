@@ -178,7 +178,7 @@ final class HostedGroups {
                     status,
                     shard == null ? ClusterStatus.Member.NO_STATS : shard.stats(),
                     limitBytes(status.group()),
-                    shard == null ? 0 : shard.protocol()));
+                    shard == null ? 0 : shard.completedProtocol()));
         }
         return members;
     }

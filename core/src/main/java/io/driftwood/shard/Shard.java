@@ -26,6 +26,7 @@ import io.driftwood.wire.RootCommand;
 import io.driftwood.wire.RootsStatus;
 import io.driftwood.wire.SessionId;
 import io.driftwood.wire.ShardStats;
+import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.DeliveryKind;
@@ -374,6 +375,11 @@ public final class Shard implements StateMachine {
     /** The version of the protocol that is in force after the entries that it has applied. */
     public int protocol() {
         return state.protocol;
+    }
+
+    /** T7. The latest version whose promises hold for all of its objects. Until a census has ended, a salvage may lose a migrant. */
+    public int completedProtocol() {
+        return state.forwarders.needsCensus ? VersionRange.FIRST : state.protocol;
     }
 
     public ShardTimes times() {

@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.shard.Shard;
 import io.driftwood.storage.StorageException;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.VersionRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,6 +74,31 @@ class GoldenDiskTest {
     @Test
     void soDoesWhatWasWrittenInTheFirstProtocol() throws IOException {
         replay(sample(8), new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest()));
+    }
+
+    /** T7: until then, a salvage may lose an object that migrated under the first protocol. */
+    @Test
+    void finishingItsUpgradeWaitsUntilEveryMigrantHasItsId() throws IOException {
+        try (TestCluster cluster = new TestCluster(2)) {
+            cluster.versions = new VersionRange(VersionRange.FIRST, VersionRange.SPOKEN.newest());
+            for (String node : SEEDS) cluster.giveFiles(node, read(sample(8), node));
+            SEEDS.forEach(cluster::start);
+            for (var program : cluster.awaitSettled(3).programs())
+                cluster.command(AdminCommand.EVICT, "" + program.id());
+            cluster.await(
+                    "the switch",
+                    () -> cluster.command(AdminCommand.FINISH_UPGRADE, "")
+                            .text()
+                            .contains("is in force"));
+            for (var entry : cluster.node("n1").map().shards()) {
+                List<Integer> completed = cluster.nodes().stream()
+                        .map(node -> node.shard(entry.id()))
+                        .filter(Objects::nonNull)
+                        .map(Shard::completedProtocol)
+                        .toList();
+                assertTrue(completed.contains(VersionRange.SPOKEN.newest()), completed::toString);
+            }
+        }
     }
 
     @Test

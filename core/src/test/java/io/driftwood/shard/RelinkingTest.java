@@ -130,9 +130,11 @@ class RelinkingTest {
         assertArrayEquals(new long[] {born, Rig.REMOTE}, first.forwarders().pairs());
         send(new ProbeAckMessage(Rig.OTHER_SHARD, first.token(), new long[] {born}));
 
+        assertEquals(VersionRange.FIRST, rig.follower.completedProtocol(), "`finish-upgrade` goes on waiting");
         send(new ProbeAckMessage(Rig.OTHER_SHARD, censusAfterCycle(3).getFirst().token(), new long[0]));
         rig.failOver();
         for (int cycle = 4; cycle <= 7; cycle++) assertEquals(List.of(), censusAfterCycle(cycle));
+        assertEquals(VersionRange.SPOKEN.newest(), rig.follower.completedProtocol());
     }
 
     @Test

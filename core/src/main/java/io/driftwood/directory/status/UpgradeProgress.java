@@ -51,7 +51,9 @@ public record UpgradeProgress(ClusterMap map, NodeLiveness liveness, List<Cluste
                 .filter(shard ->
                         liveness.members(shard).stream().noneMatch(member -> member.protocol() >= map.protocol()))
                 .toArray();
-        return shards.length == 0 ? "" : start + StatusFormat.list("shard", shards) + ".";
+        if (shards.length == 0) return "";
+        return start + StatusFormat.list("shard", shards)
+                + ". A shard with objects from before version 10 needs a few full collections, which a salvage's hold puts off.";
     }
 
     List<String> notices() {
