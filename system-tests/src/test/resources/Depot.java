@@ -51,8 +51,8 @@ public final class Depot {
     private final HeapList<Shipment> arrivals;
     private final Traffic traffic;
 
-    private Depot(String seeds) {
-        heap = Driftwood.connect(seeds.split(","));
+    Depot(Driftwood heap) {
+        this.heap = heap;
         schema = Schema.declare(heap, Shipment.class);
         shipments = HeapMap.open(schema, "shipments", Long.class, Shipment.class, Shipment.BY_TERMINAL);
         berths = HeapMap.open(schema, "berths", Berth.class, Shipment.class, Shipment.BY_SIDE);
@@ -61,7 +61,7 @@ public final class Depot {
     }
 
     public static void main(String[] arguments) throws Exception {
-        Depot depot = new Depot(arguments[1]);
+        Depot depot = new Depot(Driftwood.connect(arguments[1].split(",")));
         if (arguments[0].equals("load")) {
             depot.load(new PrintStream(new FileOutputStream(arguments[2]), true));
         } else {
@@ -117,7 +117,7 @@ public final class Depot {
         }
     }
 
-    private void checkObjects(List<String> lines) {
+    void checkObjects(List<String> lines) {
         try (Scope scope = heap.scope(PATIENCE)) {
             TypedScope typed = schema.in(scope);
             List<String[]> puts = Traffic.linesOf(lines, "put");

@@ -1,6 +1,7 @@
 package io.driftwood.system.processes;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -32,7 +35,7 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeTest extends ClusterCase {
     private static final String NAME = "rolling";
     private static final String LAST_RELEASE = "d0293a16";
-    private static final int EARLIER = VersionRange.SPOKEN.oldest();
+    private static final String THIS_BUILD = System.getProperty("java.class.path");
     private static final int LATER = VersionRange.SPOKEN.newest();
 
     private final Path release = ReleaseJars.build(Path.of("..").toRealPath(), LAST_RELEASE, System.out::println);
@@ -46,10 +49,18 @@ class RollingUpgradeTest extends ClusterCase {
         Deployment nodes = closing(new Deployment(directory(), lowestPort()));
         var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
         nodes.start(earlierNode, NAME, 1, 2, 3);
-        commands.succeeds("init --cluster " + NAME);
+        assertEquals(
+                0,
+                exitCodeAfter(
+                        "Founded", start(List.of(launcher, "init", "--cluster", NAME, "--seeds", nodes.seeds()))));
         nodes.awaitWell(3);
         Process earlierProgram = startCounting(withEarlierClient(javaCommand(Counter.class, nodes.seeds())));
         Process laterProgram = startCounting(javaCommand(Counter.class, nodes.seeds()));
+        // The last release makes the map and its indexes.
+        Process earlierWriter =
+                startWriting(ReleaseCase.jarsOf(LAST_RELEASE).resolve("*").toString(), nodes, 0);
+        Process laterWriter = startWriting(THIS_BUILD, nodes, 1);
+        SortedSet<String> written = new TreeSet<>();
         try (Driftwood heap = Driftwood.connect(nodes.options().deadline(PATIENCE));
                 var load = new AckedObjects(heap).failingNoCall().start()) {
             restart(nodes, LocalNode.command(), 1);
@@ -61,13 +72,15 @@ class RollingUpgradeTest extends ClusterCase {
             for (int node = 1; node <= 3; node++) restart(nodes, LocalNode.command(), node);
             commands.fails("finish-upgrade", "Upgrade or evict program");
             assertEveryAddIsThere(earlierProgram);
+            written.addAll(entriesOf(earlierWriter));
             commands.succeeds("finish-upgrade", "Protocol version " + LATER + " is in force");
             load.awaitProgress();
             load.verify(heap);
         }
+        Process lastWriter = startWriting(THIS_BUILD, nodes, 2);
 
         Process status = start(List.of(launcher, "status", "--seeds", nodes.seeds()));
-        assertNotEquals(0, exitCodeAfter("speaks protocol version " + LATER + ", not " + EARLIER, status));
+        assertNotEquals(0, exitCodeAfter("speaks protocol version " + LATER + ", not ", status));
 
         nodes.stop(1);
         Map<Path, Integer> files = hashes(nodes.data(1));
@@ -78,6 +91,49 @@ class RollingUpgradeTest extends ClusterCase {
         nodes.start(NAME, 1);
         nodes.awaitLog(1, ": leads");
         assertEveryAddIsThere(laterProgram);
+        written.addAll(entriesOf(laterWriter));
+        written.addAll(entriesOf(lastWriter));
+        assertEquals(written, new TreeSet<>(entriesOf(startConsignments(THIS_BUILD, nodes, "audit"))));
+    }
+
+    private Process startWriting(String classPath, Deployment nodes, int writer) throws IOException {
+        Process program = startConsignments(classPath, nodes, "" + writer);
+        assertEquals("writing", program.inputReader().readLine(), Files.readString(errors()));
+        return program;
+    }
+
+    /** It is compiled as an application would be, against the client that it runs with. */
+    private Process startConsignments(String classPath, Deployment nodes, String role) throws IOException {
+        Path tools = Path.of(System.getProperty("java.home"), "bin");
+        String classes = directory().resolve("classes-" + role).toString();
+        Path sources = ReleaseCase.PROGRAMS;
+        assertEquals(
+                "",
+                ReleaseCase.output(List.of(
+                        tools.resolve("javac").toString(),
+                        "-cp",
+                        classPath,
+                        "-d",
+                        classes,
+                        sources.resolve("Consignments.java").toString(),
+                        sources.resolve("Traffic.java").toString())));
+        return start(List.of(
+                tools.resolve("java").toString(),
+                "-Xmx128m",
+                "-cp",
+                classes + File.pathSeparator + classPath,
+                "Consignments",
+                nodes.seeds(),
+                role));
+    }
+
+    /** Ends the program, which must have had no failed call and no wrong answer. */
+    private List<String> entriesOf(Process program) throws IOException {
+        program.getOutputStream().close();
+        List<String> lines = program.inputReader().lines().toList();
+        assertEquals(0, program.onExit().join().exitValue(), lines + Files.readString(errors()));
+        assertFalse(lines.isEmpty());
+        return lines;
     }
 
     private static void restart(Deployment nodes, List<String> launcher, int node) throws IOException {
@@ -88,14 +144,12 @@ class RollingUpgradeTest extends ClusterCase {
     }
 
     /** The release's jars come first, and so hide this build's classes. */
-    private List<String> withEarlierClient(List<String> javaCommand) throws IOException {
-        try (Stream<Path> builds = Files.list(release.resolve(".driftwood/builds"))) {
-            Path jars = builds.filter(Files::isDirectory).findFirst().orElseThrow();
-            List<String> command = new ArrayList<>(javaCommand);
-            int at = command.indexOf("-cp") + 1;
-            command.set(at, jars.resolve("*") + File.pathSeparator + command.get(at));
-            return command;
-        }
+    private static List<String> withEarlierClient(List<String> javaCommand) throws IOException {
+        Path jars = ReleaseCase.jarsOf(LAST_RELEASE);
+        List<String> command = new ArrayList<>(javaCommand);
+        int at = command.indexOf("-cp") + 1;
+        command.set(at, jars.resolve("*") + File.pathSeparator + command.get(at));
+        return command;
     }
 
     private Process startCounting(List<String> command) throws IOException {
