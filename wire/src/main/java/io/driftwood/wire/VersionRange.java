@@ -47,6 +47,7 @@ public record VersionRange(int oldest, int newest) {
     public String whyTooOld(int inForce) {
         String next = inForce == FIRST
                 ? " First run every node on release 0.1.0 (commit d0293a16), and run its `driftwood finish-upgrade`."
+                        + " Or give a backup, or a copy of the stopped cluster, to this release's `driftwood restore`."
                 : "";
         return "This cluster uses protocol version " + inForce + ", and this build speaks " + this
                 + ". Upgrade by one release at a time, and run `driftwood finish-upgrade` after each." + next;
