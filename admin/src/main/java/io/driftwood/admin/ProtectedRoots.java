@@ -52,12 +52,8 @@ public final class ProtectedRoots {
     /** @param target null for all */
     public String discard(String name, long target) throws InterruptedException {
         List<Change> changes = changesOf(ask(RootCommand.LIST), name, target);
-        if (operator.status().protocol() >= 10) {
-            long latestMs = changes.stream().mapToLong(Change::atMs).max().orElseThrow();
-            ask(RootCommand.discardUntil(name, target, latestMs));
-        } else {
-            for (Change change : changes) ask(RootCommand.discard(name, change.former()));
-        }
+        long latestMs = changes.stream().mapToLong(Change::atMs).max().orElseThrow();
+        ask(RootCommand.discardUntil(name, target, latestMs));
         return "Discarded " + Units.count(changes.size(), "former target") + " of '" + name + "'.";
     }
 

@@ -31,8 +31,6 @@ final class BackupAttempt {
     /** Twice this is well within the time after which a {@link BackupSource} gives up. */
     private static final long KEEP_EVERY_NS = 4_000_000_000L;
 
-    private static final int KEEP_SINCE_PROTOCOL = 10;
-
     /** One shard's share of the attempt. */
     private static final class Part {
         final int shard;
@@ -179,7 +177,6 @@ final class BackupAttempt {
 
     /** Among many shards on a slow link, a member may wait so long for its next read that it would give the backup up. */
     private void keepCopiesSoon() {
-        if (map.protocol() < KEEP_SINCE_PROTOCOL) return;
         parts.forEach(part -> part.wasReadLately = false);
         loop.schedule(KEEP_EVERY_NS, () -> {
             if (isOver) return;

@@ -11,9 +11,6 @@ import java.util.List;
  * @param ageNs how long ago it found so
  */
 public record Absences(long term, long ageNs, List<Absentee> nodes) {
-    /** The first version of the protocol in which they are passed on. */
-    public static final int SINCE = 10;
-
     public record Absentee(int node, long forNs) {
         public void write(Writer out) {
             out.i32(node).i64(forNs);

@@ -51,7 +51,7 @@ public final class DirectoryState {
         return boundary;
     }
 
-    public boolean handsCyclesOver() {
+    private boolean handsCyclesOver() {
         return map().protocol() >= HANDOVER_SINCE_PROTOCOL;
     }
 

@@ -38,7 +38,7 @@ final class AbsenceMemory {
 
     /** Call it before each heartbeat of this node's. */
     void passOn(@Nullable Coordinator local) {
-        if (hasJustWoken() || self.map().protocol() < Absences.SINCE) return;
+        if (hasJustWoken()) return;
         long term = local != null ? local.term() : self.routes.term(Refs.DIRECTORY);
         if (latest != null && latest.term() < term) {
             var aged = new Absences(latest.term(), self.loop.nanoTime() - heardAtNs, latest.nodes());
@@ -51,9 +51,8 @@ final class AbsenceMemory {
 
     /** Call it with each heartbeat that this node takes as the coordinator. */
     void tell(int node, Link link, Coordinator local) {
-        if (!hasJustWoken()
-                && self.map().protocol() >= Absences.SINCE
-                && self.map().directoryGroup().isOn(node)) link.send(new AbsenceNews(local.absences()).frame());
+        if (!hasJustWoken() && self.map().directoryGroup().isOn(node))
+            link.send(new AbsenceNews(local.absences()).frame());
     }
 
     void heard(Absences news, @Nullable Coordinator local) {

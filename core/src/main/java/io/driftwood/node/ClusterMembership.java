@@ -228,9 +228,7 @@ final class ClusterMembership {
     }
 
     private MembershipMessage heartbeat() {
-        return self.map().protocol() >= SizedHeartbeat.SINCE_PROTOCOL
-                ? new SizedHeartbeat(report(), witness.concerning(self.id()), tableSizes())
-                : new Heartbeat(report(), witness.concerning(self.id()));
+        return new SizedHeartbeat(report(), witness.concerning(self.id()), tableSizes());
     }
 
     private List<TableSize> tableSizes() {
@@ -262,7 +260,8 @@ final class ClusterMembership {
         if (message instanceof Replaced news) salvage.replaced(news);
         if (onlyListens) return;
         String name = message instanceof Introduction peer ? peer.name() : "";
-        boolean isCall = message instanceof Introduction || message instanceof Heartbeat;
+        boolean isCall =
+                message instanceof Introduction || message instanceof Heartbeat || message instanceof SizedHeartbeat;
         if (message instanceof ReportRequest) salvage.answerIfReplaced(cluster, name, from); // It is on a copy (F5).
         if (isCall && salvage.answerIfReplaced(cluster, name, from)) return;
         if (message instanceof WrongCluster refuser) {

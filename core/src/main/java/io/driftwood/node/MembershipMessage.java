@@ -62,7 +62,7 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
-    /** To the coordinator. */
+    /** What a node of release 0.1.0 sends in place of a {@link SizedHeartbeat}, until it has a map. */
     record Heartbeat(NodeReport report, List<Commit> witnessed) implements MembershipMessage {
         @Override
         public void write(Writer out) {
@@ -71,11 +71,9 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
-    /** The same from protocol 10, with the tables of the shards that the node leads. */
+    /** To the coordinator, with the tables of the shards that the node leads. */
     record SizedHeartbeat(NodeReport report, List<Commit> witnessed, List<TableSize> tables)
             implements MembershipMessage {
-        static final int SINCE_PROTOCOL = 10;
-
         @Override
         public void write(Writer out) {
             report.write(out.code(MembershipMessageType.SIZED_HEARTBEAT));

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * they need that link as soon as their leader stops, since replication takes a detour only through a member that has restarted (R12).
  */
 final class PartnerLinks {
-    private static final int SINCE_PROTOCOL = 10;
     private static final int HEARTBEATS_PER_PROBE = 2;
 
     /** It counts probes and not time, so a pause of this node condemns no link. */
@@ -35,7 +34,7 @@ final class PartnerLinks {
     }
 
     void tick(long nowNs, boolean isInTouch) {
-        if (nowNs - dueNs < 0 || self.id() == 0 || self.map().protocol() < SINCE_PROTOCOL) return;
+        if (nowNs - dueNs < 0 || self.id() == 0) return;
         dueNs = nowNs + HEARTBEATS_PER_PROBE * self.settings.directory().heartbeatNs();
         TreeSet<Integer> partners = new TreeSet<>();
         self.map()

@@ -8,13 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.raft.Replication;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Site;
-import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,12 +33,7 @@ class ZoneOutageTest {
     private final Map<Integer, Long> awaySinceMs = new HashMap<>();
 
     private TestCluster cluster(long seed) {
-        return cluster(seed, VersionRange.SPOKEN);
-    }
-
-    private TestCluster cluster(long seed, VersionRange versions) {
         TestCluster cluster = new TestCluster(seed);
-        cluster.versions = versions;
         cluster.settings = DirectorySettings.DEFAULT;
         for (int n = 1; n <= NODES; n++) start(cluster, n);
         assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
@@ -153,35 +146,23 @@ class ZoneOutageTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void whileAZoneIsDownEachOtherNodeCanRestart(int seed) {
-        restartEachBesideADeadZone(seed, VersionRange.SPOKEN);
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void soItCanWhileAProtocolWithoutFarewellsIsInForce(int seed) {
-        restartEachBesideADeadZone(seed, new VersionRange(VersionRange.FIRST, VersionRange.FIRST));
+        try (TestCluster cluster = cluster(seed)) {
+            restartEachBesideADeadZone(seed, cluster);
+            start(cluster, zone(seed % 3));
+            assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
+            assertTrue(map(cluster).groups().allMatch(group -> group.suspended().length == 0));
+        }
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void whileItsRepairIsHeldOffNoZoneEverHasAMajority(int seed) {
-        for (int newest : List.of(VersionRange.FIRST, Replication.FAREWELLS_SINCE)) {
-            try (TestCluster cluster = cluster(seed, new VersionRange(VersionRange.FIRST, newest))) {
-                List<String> before = placement(cluster);
-                assertTrue(cluster.command(AdminCommand.MAINTENANCE, "600000 zone z" + seed % 3)
-                        .ok());
-                restartEachBesideADeadZone(seed, cluster);
-                assertEquals(before, placement(cluster));
-            }
-        }
-    }
-
-    private void restartEachBesideADeadZone(int seed, VersionRange versions) {
-        try (TestCluster cluster = cluster(seed, versions)) {
+        try (TestCluster cluster = cluster(seed)) {
+            List<String> before = placement(cluster);
+            assertTrue(cluster.command(AdminCommand.MAINTENANCE, "600000 zone z" + seed % 3)
+                    .ok());
             restartEachBesideADeadZone(seed, cluster);
-            start(cluster, zone(seed % 3));
-            assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
-            assertTrue(map(cluster).groups().allMatch(group -> group.suspended().length == 0));
+            assertEquals(before, placement(cluster));
         }
     }
 

@@ -63,7 +63,7 @@ public enum AdminCommand {
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
     OBJECT(true);
 
-    /** The refusal of a word that names no command. The release of protocol version 9 says it of any word with a stamp. */
+    /** The refusal of a word that names no command. */
     public static final String UNKNOWN = "This node does not know that command.";
 
     /** How a refusal begins, if a question for a shard was put to another node than its leader. */

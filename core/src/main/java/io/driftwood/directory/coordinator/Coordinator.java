@@ -400,10 +400,8 @@ public final class Coordinator {
         }
 
         @Override
-        public boolean awaitReports(int[] programs, Runnable done) {
-            if (!state.handsCyclesOver()) return false;
+        public void awaitReports(int[] programs, Runnable done) {
             proposals.commit(new DirectoryRecord.AwaitReports(programs), done);
-            return true;
         }
 
         @Override

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * may have been running unheard.
  */
 final class SilenceLog {
-    private static final int SINCE_PROTOCOL = 10;
-
     /** Several renewals. A shorter silence is not logged, and every program has this long to find a new coordinator. */
     static final long MIN_SILENCE_NS = 2_000_000_000L;
 
@@ -89,7 +87,7 @@ final class SilenceLog {
 
     /** @param ownNs a program's silence in this term */
     void tick(IntToLongFunction ownNs) {
-        if (proposed != null || clockNs.getAsLong() < dueNs || state.map().protocol() < SINCE_PROTOCOL) return;
+        if (proposed != null || clockNs.getAsLong() < dueNs) return;
         dueNs = clockNs.getAsLong() + LOG_EVERY_NS;
         List<ProgramSilence> silences = state.programs.all().stream()
                 .filter(program -> !program.lease().equals(LeaseRange.NEVER))

@@ -6,7 +6,6 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.directory.status.StatusFormat;
-import io.driftwood.raft.Replication;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -120,10 +119,7 @@ public final class StopChecks {
                 ? IntStream.of(group.nodes()).boxed().toList()
                 : leader.status().members();
         long present = members.stream().filter(node -> !liveness.isAbsent(node)).count();
-        if (present < 2) return false;
-        boolean isToBeSuspended = state.map().protocol() < Replication.FAREWELLS_SINCE;
-        return members.stream().anyMatch(group::suspends)
-                || (isToBeSuspended && present < members.size() && 2 * (present - 1) <= members.size());
+        return present >= 2 && members.stream().anyMatch(group::suspends);
     }
 
     private String name(Predicate<ShardEntry> which, String opening) {

@@ -7,7 +7,6 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.placement.PlacementModel.FailureDomain;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
-import io.driftwood.raft.Replication;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,7 +22,6 @@ import java.util.stream.IntStream;
  * <ol>
  *   <li>An absent member is suspended if one more loss would stop the group, and the grace period is over. To do it sooner would
  *       be worse than never: a member that was only paused could not then stand in for one that dies or stops.
- *   <li>While a version of the protocol without farewells (R10) is in force, it is also suspended if a partner is about to stop.
  *   <li>If one zone would have a majority of the rest, members there are suspended too, until it does not.
  *   <li>They are dropped one at a time, from whichever zone has the most, so that no zone has a majority on the way.
  *   <li>A voter that is on its way out goes first of all, if it would share a zone, a rack or a host with one of only two others.
@@ -39,12 +37,10 @@ final class Suspensions {
     private final NodeObservations seen;
     private final GroupModel group;
     private final List<NodeModel> all;
-    private final boolean hasFarewells;
 
     private Suspensions(PlacementModel model, GroupModel group) {
         this.group = group;
         seen = model.seen;
-        hasFarewells = model.base.protocol() >= Replication.FAREWELLS_SINCE;
         all = model.membersAndVoters(group);
     }
 
@@ -64,14 +60,9 @@ final class Suspensions {
         List<NodeModel> present =
                 staying.stream().filter(node -> !seen.isAbsent(node.id())).toList();
         if (present.stream().filter(group::votes).count() >= MIN_VOTERS) {
-            long stopping = hasFarewells
-                    ? 0
-                    : present.stream()
-                            .filter(node -> seen.isStopping(node.id()))
-                            .count();
-            long left = present.stream().filter(group::votes).count() - Math.max(1, stopping);
+            long left = present.stream().filter(group::votes).count() - 1;
             if (2 * left <= Math.max(group.voters.length, staying.size()))
-                staying.removeIf(node -> stopping > 0 ? seen.isAbsent(node.id()) : seen.isLongAbsent(node.id()));
+                staying.removeIf(node -> seen.isLongAbsent(node.id()));
         }
         if (Collections.disjoint(staying, group.members)) return new int[0];
         if (staying.size() < all.size() && all.size() > MIN_VOTERS * 2) evenZones(staying);

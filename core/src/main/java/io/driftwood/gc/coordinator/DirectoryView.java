@@ -56,8 +56,8 @@ public interface DirectoryView {
     /** Q6: what {@link #awaitReports} last committed for that cycle, in any term. */
     int[] awaitedReports();
 
-    /** Commits whose reports the latest cycle still lacks. Returns false, and does nothing, if the protocol is too old for that. */
-    boolean awaitReports(int[] programs, Runnable done);
+    /** Commits whose reports the latest cycle still lacks. */
+    void awaitReports(int[] programs, Runnable done);
 
     /** Commits that a cycle has ended with every one of its shards swept, for {@code status} to count. */
     void completeCycle(long cycle, boolean full, long tookMs);

@@ -154,7 +154,8 @@ final class GcCycle {
 
     private void logAwaited(int[] awaited) {
         if (isLoggingAwaited || Arrays.equals(awaited, directory.awaitedReports())) return;
-        isLoggingAwaited = directory.awaitReports(awaited, () -> {
+        isLoggingAwaited = true;
+        directory.awaitReports(awaited, () -> {
             isLoggingAwaited = false;
             traceIfAllReported();
         });

@@ -188,12 +188,11 @@ class GcCoordinatorTest implements DirectoryView {
     }
 
     @Override
-    public boolean awaitReports(int[] programs, Runnable done) {
+    public void awaitReports(int[] programs, Runnable done) {
         loop.schedule(0, () -> {
             awaited = programs;
             done.run();
         });
-        return true;
     }
 
     @Override

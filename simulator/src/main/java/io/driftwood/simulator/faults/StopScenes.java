@@ -2,7 +2,6 @@ package io.driftwood.simulator.faults;
 
 import static io.driftwood.simulator.world.World.SECOND;
 
-import io.driftwood.raft.Replication;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.disk.SimulatedDisk;
@@ -37,7 +36,7 @@ public final class StopScenes {
     public void playOne() {
         int shard = random.oneOf(cluster.openShards());
         List<Machine> members = new ArrayList<>(cluster.membersOf(shard));
-        if (members.size() != 3 || cluster.map().protocol() < Replication.FAREWELLS_SINCE) return;
+        if (members.size() != 3) return;
         Machine stopped = members.remove(random.nextInt(3));
         Machine away = members.remove(random.nextInt(2));
         Machine staying = members.getFirst();

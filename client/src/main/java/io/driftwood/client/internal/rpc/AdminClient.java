@@ -146,7 +146,6 @@ public final class AdminClient {
     /** P2: the form in which the node would take the command, or null if its refusal is final. */
     private static @Nullable String wordAskedFor(Question question, AnswerMessage refusal) {
         String text = new String(refusal.bytes(), StandardCharsets.UTF_8);
-        if (text.equals(AdminCommand.UNKNOWN)) return question.command;
         CommandStamp stamp = CommandStamp.offeredBy(text);
         return stamp == null ? null : stamp.on(question.command);
     }
