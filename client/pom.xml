@@ -29,11 +29,6 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.ow2.asm</groupId>
-      <artifactId>asm-tree</artifactId>
-      <version>9.9.1</version>
-    </dependency>
-    <dependency>
       <groupId>io.driftwood</groupId>
       <artifactId>driftwood-testing</artifactId>
       <version>${project.version}</version>
@@ -70,7 +65,6 @@
                 <includes>
                   <include>io.driftwood:*</include>
                   <include>io.netty:*</include>
-                  <include>org.ow2.asm:*</include>
                 </includes>
               </artifactSet>
               <relocations combine.children="append">
@@ -79,10 +73,6 @@
                   <pattern>META-INF/native/libnetty</pattern>
                   <shadedPattern>META-INF/native/libio_driftwood_shaded_netty</shadedPattern>
                   <rawString>true</rawString>
-                </relocation>
-                <relocation>
-                  <pattern>org.objectweb.asm</pattern>
-                  <shadedPattern>io.driftwood.shaded.org.objectweb.asm</shadedPattern>
                 </relocation>
               </relocations>
             </configuration>

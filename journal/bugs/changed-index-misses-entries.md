@@ -1,6 +1,8 @@
 # changed-index-misses-entries: an index whose function had changed missed entries
 
-**Status.** Open. A change is refused if any entry shows it when the map is opened.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). The header has the path, so another one is refused by `open` and by `find`, and no writer uses it. `ChangedIndexTest.soIsAnotherPathAndTheFirstLosesNoEntry` and `IndexPathsTest.aLambdaIsRefusedAtOnceAndToldWhatToWrite` show that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open. A change is refused if any entry shows it when the map is opened.
 
 **Found by** an independent check.
 

@@ -1,6 +1,8 @@
 # first-mark-refuses-burst: a burst of writes to different keys conflicts over one mark in the map's header
 
-**Status.** Open.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). There are no marks. `IndexesRunNoCodeTest.writesOfSuchSetsToDifferentKeysNeitherConflictNorTouchTheHeader` shows that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open.
 
 **Found by** an independent check.
 

@@ -1,6 +1,8 @@
 # lookalike-trials-outlast-deadline: writes of large sets run out of time in a map with a lambda's index
 
-**Status.** Open.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). There are no trials. `IndexesRunNoCodeTest.noRecordIsMadeToWriteOrBuildHoweverLargeASetIs` shows that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open.
 
 **Found by** an independent check.
 

@@ -1,6 +1,8 @@
 # lookalikes-hide-entry: an older program's search missed an entry whose set it saw fewer elements of
 
-**Status.** Open. It is fixed where a newer program of this release indexes the value, and the searcher lacks an added component.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). A path goes through the stored elements, and never through a Java `Set`. `IndexesRunNoCodeTest.elementsThatLookAlikeToAProgramHideNoEntryFromIt` shows that, for an added and a retired component.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open. It is fixed where a newer program of this release indexes the value, and the searcher lacks an added component.
 
 **Found by** an independent check.
 

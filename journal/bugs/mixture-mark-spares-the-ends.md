@@ -1,6 +1,8 @@
 # mixture-mark-spares-the-ends: an older program's write hides an entry from the one with only doubles
 
-**Status.** Open. No fix has been tried yet.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). A computed key is stored by its writer, so every version reads and finds the same one. `IndexesRunNoCodeTest.aKeyThatWasComputedFromFloatsIsTheOneThatEveryVersionReadsAndFinds` shows that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open. No fix has been tried yet.
 
 **Found by** an independent check.
 

@@ -1,6 +1,8 @@
 # newer-constant-stops-removal: an older program could not remove an indexed entry that it could not read
 
-**Status.** Open. It is fixed for an index on an accessor, and for any other of up to 1,024 leaves.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). A removal reads only what the path leads to. `StoredIndexKeysTest.itLeavesNoneOfTheirKeysBehindHoweverLargeTheIndexIs` shows that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Open. It is fixed for an index on an accessor, and for any other of up to 1,024 leaves.
 
 **Found by** an independent check.
 

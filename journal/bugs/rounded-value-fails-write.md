@@ -1,6 +1,8 @@
 # rounded-value-fails-write: with a widened `float` and a lambda's index, a constructor that checks a range can fail a valid `put` or `remove`
 
-**Status.** Not fixed, and with no test yet.
+**Status.** Fixed, by [removing lambdas](../indexes-are-data.md). No record is constructed to make a key. `IndexesRunNoCodeTest.aConstructorThatChecksARangeIsGivenNoRoundedValue` shows that.
+
+The rest is the record up to `d0293a16`, whose code and tests for lambdas are gone. Its status then: Not fixed, and with no test yet.
 
 **Found by** an independent check on real processes, with a control.
 

@@ -28,12 +28,12 @@ public final class Depot {
     private static final int TERMINALS = 7;
 
     @Immutable
-    public record Shipment(long number, String terminal, String notes) {
+    public record Shipment(long number, String terminal, String notes, Side side) {
         static final Index<Shipment, String> BY_TERMINAL = Index.of("terminal", String.class, Shipment::terminal);
-        static final Index<Shipment, Side> BY_SIDE = Index.of("side", Side.class, each -> Side.PORT);
+        static final Index<Shipment, Side> BY_SIDE = Index.of("side", Side.class, Shipment::side);
 
         static Shipment of(long number) {
-            return new Shipment(number, "T" + number % TERMINALS, "x".repeat((int) (number % 300)));
+            return new Shipment(number, "T" + number % TERMINALS, "x".repeat((int) (number % 300)), Side.PORT);
         }
     }
 

@@ -2,6 +2,8 @@ package io.driftwood.admin;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
+import io.driftwood.client.collections.LegacyIndexes;
+import io.driftwood.client.collections.StoredKeys;
 import io.driftwood.client.typed.Component;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Bytes;
@@ -13,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An object for a person, as its shard's leader has it. Looking holds nothing, so garbage can be looked at too. */
@@ -37,7 +40,8 @@ public final class ObjectText {
                 List<Component> components = types.components(type);
                 return text + " is " + kind(types, type) + " of " + Units.bytes(image.length) + ", at "
                         + Leaders.address(status, Refs.shard(ref)) + ".\n"
-                        + (components.isEmpty() ? fields(image, header) : named(components, image));
+                        + (components.isEmpty() ? fields(image, header) : named(components, image))
+                        + (type == StoredKeys.MAP_TYPE ? legacyIndexes(new ObjectImage(image), header, types) : "");
             }
             text.append(" has migrated.\n");
             ref = Bytes.i64(image, ObjectLayout.refOffset(0));
@@ -86,6 +90,21 @@ public final class ObjectText {
         int shard = Refs.shard(ref);
         return operator.askNode(
                 Leaders.address(status, shard), AdminCommand.OBJECT, String.valueOf(shard), Refs.format(ref));
+    }
+
+    private static String legacyIndexes(ObjectImage map, long header, Types types) {
+        IntFunction<String> line = field -> new String(map.bytes(field), StandardCharsets.UTF_8);
+        List<String> indexes = IntStream.range(1, Math.min(ObjectLayout.refs(header), ObjectLayout.blobs(header)))
+                .filter(field -> map.ref(field) != Refs.NULL)
+                .mapToObj(line)
+                .toList();
+        if (indexes.isEmpty()) return "";
+        List<String> legacy =
+                LegacyIndexes.among(line.apply(0), indexes, types.declared().values());
+        if (legacy.isEmpty()) return "";
+        return "Legacy indexes: " + Table.printable(String.join(", ", legacy))
+                + ". A program's own code made their keys.\n"
+                + "See \"Indexes of earlier releases\" in docs/coding/indexes.md.\n";
     }
 
     private static String kind(Types types, int type) {

@@ -57,8 +57,12 @@ public final class Types {
         if (type < ObjectLayout.FIRST_RESERVED_TYPE) return null;
         String part = partOfCollection(type);
         if (part != null) return new Declaration(part, List.of());
+        return declared().get(type);
+    }
+
+    Map<Integer, Declaration> declared() {
         if (declared == null) declared = source.get();
-        return declared.get(type);
+        return declared;
     }
 
     private static Map<Integer, Declaration> fetch(ClusterOptions cluster) {

@@ -223,6 +223,11 @@ public final class Driftwood implements AutoCloseable {
         return era() > 0;
     }
 
+    /** The same for whether an object's id shows that it was made before such a salvage. That of a converted object may not. */
+    public boolean isFromBeforeALoss(Ref object) {
+        return engine().topology().map.ancestry().isFromBeforeALoss(object.id());
+    }
+
     /** The same for whether an object may have been made before such a salvage. */
     public boolean mayBeFromBeforeALoss(Ref object) {
         Ancestry ancestry = engine().topology().map.ancestry();

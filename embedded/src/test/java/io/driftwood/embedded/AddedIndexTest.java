@@ -13,7 +13,6 @@ import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
-import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
@@ -81,7 +80,9 @@ class AddedIndexTest {
                 var firstUnaware = HeapMap.open(plain, first.ref(), String.class, Crate.class);
                 var second = HeapMap.create(plain, String.class, Crate.class, BY_WEIGHT);
                 var secondUnaware = HeapMap.open(rounding, second.ref(), String.class, Rounded.class)) {
-            assertThrows(DeclarationException.class, () -> firstUnaware.put(crates, "a", new Crate(1, 12)));
+            firstUnaware.put(crates, "a", new Crate(1, 12));
+            assertEquals(1, first.find(rounded, byRounded, 12).count());
+            assertEquals(0, first.find(rounded, byRounded, 10).count());
             second.put(crates, "a", new Crate(1, 12));
             secondUnaware.put(rounded, "a", new Rounded(1, 23));
             assertEquals(1, second.find(crates, BY_WEIGHT, Range.all()).count());
@@ -94,20 +95,20 @@ class AddedIndexTest {
     @Test
     void aBuildThatFailedIsFinishedOnceItsBadValueHasGone(Driftwood heap) {
         Schema schema = Schema.declare(heap, Crate.class);
-        Index<Crate, Integer> byShare = Index.of("share", Integer.class, crate -> crate.height / crate.weight);
-        try (var map = HeapSortedMap.create(schema, Integer.class, Crate.class, byShare.withoutBuilding());
+        Index<Crate, Byte> bySmallWeight = Index.on("small", Byte.class, "weight");
+        try (var map = HeapSortedMap.create(schema, Integer.class, Crate.class);
                 TypedScope scope = schema.in(heap.scope(PATIENCE))) {
-            scope.update(tx -> IntStream.range(0, 300).forEach(key -> map.put(tx, key, new Crate(key, 1))));
-            map.put(scope, 300, new Crate(0, 0));
+            scope.update(tx -> IntStream.range(0, 300).forEach(key -> map.put(tx, key, new Crate(key, key / 3))));
+            map.put(scope, 300, new Crate(0, Byte.MAX_VALUE + 1));
             assertThrows(
                     PartlyDoneException.class,
-                    () -> HeapSortedMap.open(schema, map.ref(), Integer.class, Crate.class, byShare));
+                    () -> HeapSortedMap.open(schema, map.ref(), Integer.class, Crate.class, bySmallWeight));
             map.remove(scope, 300);
             map.remove(scope, 0);
-            try (var indexed = HeapSortedMap.open(schema, map.ref(), Integer.class, Crate.class, byShare)) {
+            try (var indexed = HeapSortedMap.open(schema, map.ref(), Integer.class, Crate.class, bySmallWeight)) {
                 assertEquals(
                         IntStream.range(1, 300).boxed().toList(),
-                        indexed.find(scope, byShare, Range.all())
+                        indexed.find(scope, bySmallWeight, Range.all())
                                 .map(HeapEntry::key)
                                 .toList());
             }

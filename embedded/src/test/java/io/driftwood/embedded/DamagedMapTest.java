@@ -39,9 +39,13 @@ import org.junit.jupiter.api.Timeout;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DamagedMapTest {
     @Immutable
-    record Value(long id) {}
+    record Value(long id, long tens) {
+        Value(long id) {
+            this(id, id / 10);
+        }
+    }
 
-    private static final Index<Value, Long> BY_TENS = Index.of("tens", Long.class, value -> value.id / 10);
+    private static final Index<Value, Long> BY_TENS = Index.of("tens", Long.class, Value::tens);
 
     private static final long STEP = 100;
 

@@ -78,10 +78,9 @@ class DeletedCollectionTest {
     @Test
     void aSearchOfADeletedMapSaysSoEvenIfItsIndexWasNeverBuilt(Driftwood heap) {
         Schema schema = Schema.declare(heap, Parcel.class);
-        Index<Parcel, Long> byWeight =
-                Index.of("weight", Long.class, Parcel::weight).withoutBuilding();
+        Index<Parcel, Long> byWeight = Index.of("weight", Long.class, Parcel::weight);
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
-                var map = HeapMap.open(schema, "unbuilt", String.class, Parcel.class, byWeight)) {
+                var map = HeapMap.open(schema, "unbuilt", String.class, Parcel.class)) {
             assertThrows(DeclarationException.class, () -> map.find(scope, byWeight, 1L));
             scope.raw().removeRoot("unbuilt");
             assertThrows(ClosedException.class, () -> map.find(scope, byWeight, 1L));

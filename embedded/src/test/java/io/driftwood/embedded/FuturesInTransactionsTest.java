@@ -85,24 +85,32 @@ class FuturesInTransactionsTest {
         }
     }
 
+    /** Its accessor runs after a write has looked at the map, and before it looks at the index. */
+    @Immutable
+    record Watched(long weight, long lot) {
+        static final AtomicReference<Runnable> BETWEEN = new AtomicReference<>(() -> {});
+
+        @Override
+        public long weight() {
+            BETWEEN.getAndSet(() -> {}).run();
+            return weight;
+        }
+    }
+
     @Test
     void aWriteThatAnotherOfItsKeyOvertakesKeepsTheIndex(Driftwood heap) {
-        Schema schema = Schema.declare(heap, Parcel.class);
-        // The function runs after a write has looked at the map, and before it looks at the index.
-        AtomicReference<Runnable> between = new AtomicReference<>(() -> {});
-        Index<Parcel, Long> byLot = Index.of("lot", Long.class, parcel -> {
-            between.getAndSet(() -> {}).run();
-            return parcel.weight / 10;
-        });
+        Schema schema = Schema.declare(heap, Watched.class);
+        Index<Watched, Long> byLot = Index.of("lot", Long.class, Watched::lot);
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
-                var map = HeapMap.create(schema, String.class, Parcel.class, byLot)) {
+                var map = HeapMap.create(schema, String.class, Watched.class, byLot)) {
             scope.update(tx -> {
-                map.put(tx, "a", new Parcel(1));
-                between.set(() -> map.putAsync(tx, "a", new Parcel(2)).join());
-                heap.await(map.putAsync(tx, "a", new Parcel(3)));
+                map.put(tx, "a", new Watched(1, 0));
+                Watched.BETWEEN.set(
+                        () -> map.putAsync(tx, "a", new Watched(2, 0)).join());
+                heap.await(map.putAsync(tx, "a", new Watched(3, 0)));
             });
             assertEquals(
-                    List.of(new Parcel(3)),
+                    List.of(new Watched(3, 0)),
                     map.find(scope, byLot, Range.all()).map(HeapEntry::value).toList());
         }
     }

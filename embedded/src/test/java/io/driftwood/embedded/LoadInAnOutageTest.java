@@ -2,6 +2,7 @@ package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.CallListener;
 import io.driftwood.client.ConflictException;
@@ -42,11 +43,20 @@ class LoadInAnOutageTest {
         }
     }
 
+    /** Where it replaces a value, its accessor is the only code of the application that runs in a chunk's transaction. */
+    @Immutable
+    record Fixed(int number) {
+        static volatile Runnable onAccess = () -> {};
+
+        @Override
+        public int number() {
+            onAccess.run();
+            return number;
+        }
+    }
+
     @Test
     void butAChunkThatLosesItsFirstRaceTooLateForAnotherIsHalved() {
-        @Immutable
-        record Fixed(int number) {}
-
         try (EmbeddedCluster own = EmbeddedCluster.start()) {
             Driftwood heap = own.connect();
             RefusedException outrun = assertThrows(
@@ -54,14 +64,16 @@ class LoadInAnOutageTest {
                     () -> heap.scope(Duration.ofMillis(20)).transact(_ -> {
                         throw new ConflictException("a rival");
                     }));
-            // An index's function is the only code of the application that runs in a chunk's transaction.
+            Index<Fixed, Integer> index = Index.of("number", Integer.class, Fixed::number);
+            var map = HeapSortedMap.create(Schema.declare(heap, Fixed.class), Integer.class, Fixed.class, index);
+            Map<Integer, Fixed> rows = Map.of(0, new Fixed(0), 1, new Fixed(1), 2, new Fixed(2), 3, new Fixed(3));
+            map.load(rows.entrySet().stream(), _ -> {});
             AtomicInteger calls = new AtomicInteger();
-            Index<Fixed, Integer> losing = Index.of("next", Integer.class, row -> {
-                if (calls.incrementAndGet() == 1) throw outrun;
-                return row.number + 1;
-            });
-            var map = HeapSortedMap.create(Schema.declare(heap, Fixed.class), Integer.class, Fixed.class, losing);
-            assertEquals(4, map.load(IntStream.range(0, 4).mapToObj(key -> Map.entry(key, new Fixed(key))), _ -> {}));
+            Fixed.onAccess = () -> {
+                if (!heap.mayBlock() && calls.incrementAndGet() == 1) throw outrun;
+            };
+            assertEquals(4, map.load(rows.entrySet().stream(), _ -> {}));
+            assertTrue(calls.get() > 1);
         }
     }
 }

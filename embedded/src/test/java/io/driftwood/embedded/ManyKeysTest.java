@@ -13,6 +13,7 @@ import io.driftwood.client.HeldLoop;
 import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Span;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
@@ -42,12 +43,16 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 class ManyKeysTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Index<Parcel, Long> BY_LOT = Index.of("lot", Long.class, parcel -> parcel.weight() % 7);
+    private static final Index<Parcel, Long> BY_LOT = Index.of("lot", Long.class, Parcel::lot);
 
     record Crate(long weight) {}
 
     @Immutable
-    record Parcel(long weight) {}
+    record Parcel(long weight, long lot) {
+        Parcel(long weight) {
+            this(weight, weight % 7);
+        }
+    }
 
     private static <V> Map<Long, V> entries(long from, long to, LongFunction<V> value) {
         Map<Long, V> entries = new TreeMap<>();
@@ -131,20 +136,21 @@ class ManyKeysTest {
     @Test
     void aBadEntryStopsPutAllBeforeItWritesAny(Driftwood heap) {
         Schema schema = Schema.declare(heap, Parcel.class);
-        Index<Parcel, Long> picky = Index.of("picky", Long.class, parcel -> 100 / parcel.weight());
+        Index<Parcel, Byte> picky = Index.on("picky", Byte.class, "weight");
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
                 var map = HeapMap.create(schema, String.class, Parcel.class, picky)) {
             assertThrows(
                     BadArgumentException.class,
                     () -> map.putAll(scope, Map.of("a", new Parcel(1), "b".repeat(2000), new Parcel(2))));
             scope.update(tx -> assertThrows(
-                    ArithmeticException.class,
-                    () -> map.putAll(tx, Map.of("a", new Parcel(1), "b", new Parcel(0), "c", new Parcel(1)))));
+                    WrongTypeException.class,
+                    () -> map.putAll(tx, Map.of("a", new Parcel(1), "b", new Parcel(128), "c", new Parcel(1)))));
             assertEquals(0, map.size(scope));
             assertEquals(0, map.find(scope, picky, Range.all()).count());
 
             assertThrows(
-                    PartlyDoneException.class, () -> map.putAll(scope, Map.of("a", new Parcel(1), "b", new Parcel(0))));
+                    PartlyDoneException.class,
+                    () -> map.putAll(scope, Map.of("a", new Parcel(1), "b", new Parcel(128))));
             assertEquals(List.of("a"), map.keys(scope).toList());
         }
     }

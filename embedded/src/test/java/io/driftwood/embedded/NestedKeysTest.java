@@ -2,7 +2,6 @@ package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.collections.Index;
@@ -46,7 +45,8 @@ class NestedKeysTest extends IndexCase {
         assertEquals(List.of("a"), newer.within(byBerth, Range.all()));
         assertEquals(List.of("a"), newer.find(byBerth, new NewBerth("Oslo", Side.LEFT)));
         newer.remove("b");
-        assertThrows(NullPointerException.class, () -> newer.put("c", new NewCall(new NewBerth("Hull", null))));
+        newer.put("c", new NewCall(new NewBerth("Hull", null)));
+        assertEquals(List.of("a"), newer.within(byBerth, Range.all()));
     }
 
     @Test

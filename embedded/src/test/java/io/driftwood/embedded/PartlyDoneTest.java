@@ -10,6 +10,7 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.PartlyDoneException;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
@@ -29,15 +30,16 @@ class PartlyDoneTest {
     record Item(String name) {}
 
     @Immutable
-    record Tagged(int tags) {}
+    record Tagged(int tags, List<Integer> each) {
+        Tagged(int tags) {
+            this(tags, IntStream.range(0, tags).boxed().toList());
+        }
+    }
 
     @Test
     void aBuildThatMeetsALimitHalfwaySaysSo(Driftwood heap) {
         Schema schema = Schema.declare(heap, Tagged.class);
-        Index<Tagged, Integer> byTag = Index.ofEach(
-                "tag",
-                Integer.class,
-                value -> IntStream.range(0, value.tags()).boxed().toList());
+        Index<Tagged, Integer> byTag = Index.ofEach("tag", Integer.class, Tagged::each);
         try (TypedScope scope = schema.scope();
                 var map = HeapMap.create(schema, String.class, Tagged.class)) {
             map.put(scope, "many", new Tagged(Limit.INDEX_KEYS.max() + 1));
@@ -50,16 +52,16 @@ class PartlyDoneTest {
     }
 
     @Test
-    void soDoesOneWhoseFunctionThrows(Driftwood heap) {
+    void soDoesOneThatMeetsANumberTooWideForIt(Driftwood heap) {
         Schema schema = Schema.declare(heap, Tagged.class);
-        Index<Tagged, Integer> byShare = Index.of("share", Integer.class, value -> 100 / value.tags());
+        Index<Tagged, Byte> narrow = Index.on("narrow", Byte.class, "tags");
         try (TypedScope scope = schema.scope();
                 var map = HeapMap.create(schema, String.class, Tagged.class)) {
-            map.put(scope, "none", new Tagged(0));
+            map.put(scope, "wide", new Tagged(128));
             var failure = assertThrows(
                     PartlyDoneException.class,
-                    () -> HeapMap.open(schema, map.ref(), String.class, Tagged.class, byShare));
-            assertInstanceOf(ArithmeticException.class, failure.getCause());
+                    () -> HeapMap.open(schema, map.ref(), String.class, Tagged.class, narrow));
+            assertInstanceOf(WrongTypeException.class, failure.getCause());
         }
     }
 

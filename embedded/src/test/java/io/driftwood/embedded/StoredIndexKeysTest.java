@@ -2,9 +2,9 @@ package io.driftwood.embedded;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Scope;
@@ -16,13 +16,13 @@ import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
 import io.driftwood.client.typed.Codec;
 import io.driftwood.client.typed.Codecs;
+import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Retired;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -31,8 +31,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,24 +41,6 @@ import org.junit.jupiter.api.Test;
 class StoredIndexKeysTest extends IndexCase {
     StoredIndexKeysTest(Driftwood heap) {
         super(heap);
-    }
-
-    @Immutable
-    record Mail(Map<String, String> headers) {}
-
-    @Test
-    void aFunctionIsGivenTheValueAsItWillBeRead() {
-        Index<Mail, String> bySender =
-                Index.of("sender", String.class, mail -> mail.headers.getOrDefault("from", "nobody"));
-        Program<Mail> mails = open(Mail.class, bySender);
-        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        headers.put("From", "ann");
-        mails.put("a", new Mail(headers));
-        mails.map().putAll(mails.scope(), Map.of("b", new Mail(headers)));
-        mails.map().update(mails.scope(), "c", _ -> new Mail(headers));
-        assertEquals(List.of(), mails.find(bySender, "ann"));
-        List.of("a", "b", "c").forEach(mails::remove);
-        assertEquals(List.of(), mails.within(bySender, Range.all()));
     }
 
     @Immutable
@@ -156,10 +136,11 @@ class StoredIndexKeysTest extends IndexCase {
         }
     }
 
+    @Immutable
     @Codecs(AsText.class)
-    record Coded(UUID id) {}
+    record Coded(UUID id, String note) {}
 
-    record Mixed(Numbers a, Times b, BigInteger c, BigDecimal d, UUID e, byte[] f, NewMode g, Coded h) {}
+    record Mixed(Numbers a, Times b, BigInteger c, BigDecimal d, UUID e, byte[] f, NewMode g) {}
 
     @Immutable
     record Holder(Mixed key, char letter, boolean flag, float share, List<Handle<Permit>> permits) {}
@@ -168,9 +149,11 @@ class StoredIndexKeysTest extends IndexCase {
     void aStoredComponentOfEachTypeIsFoundByTheKeyThatWasPut() {
         Index<Holder, Mixed> byKey = Index.of("key", Mixed.class, Holder::key);
         Index<Holder, Character> byLetter = Index.of("letter", Character.class, Holder::letter);
-        Index<Holder, String> byRest =
-                Index.of("rest", String.class, it -> "" + it.letter + it.flag + it.share + it.permits.size());
-        Program<Holder> program = open(Holder.class, byKey, byLetter, byRest);
+        Index<Holder, Boolean> byFlag = Index.of("flag", Boolean.class, Holder::flag);
+        Index<Holder, Float> byShare = Index.of("share", Float.class, Holder::share);
+        Index<Holder, Handle> byPermit = Index.ofEach("permit", Handle.class, Holder::permits);
+        Program<Holder> program = open(Holder.class, byKey, byLetter, byFlag, byShare, byPermit);
+        Handle<Permit> permit = program.scope().allocate(Permit.class, new Permit(1));
         Mixed key = new Mixed(
                 new Numbers(true, (byte) -1, (short) 2, 'c', 4, 5, 0.1f, 0.2, 'd', 0.3f),
                 new Times(Instant.EPOCH, Duration.ofNanos(7), LocalDate.EPOCH, LocalTime.NOON, LocalDateTime.MAX),
@@ -178,13 +161,29 @@ class StoredIndexKeysTest extends IndexCase {
                 new BigDecimal("1.50"),
                 new UUID(1, 2),
                 new byte[] {0, 1},
-                NewMode.AIR,
-                new Coded(new UUID(3, 4)));
-        program.put(
-                "a", new Holder(key, 'x', true, 0.1f, List.of(program.scope().allocate(Permit.class, new Permit(1)))));
+                NewMode.AIR);
+        program.put("a", new Holder(key, 'x', true, 0.1f, List.of(permit)));
         assertEquals(List.of("a"), program.find(byKey, key));
         assertEquals(List.of("a"), program.find(byLetter, 'x'));
-        assertEquals(List.of("a"), program.find(byRest, "xtrue0.11"));
+        assertEquals(List.of("a"), program.find(byFlag, true));
+        assertEquals(List.of("a"), program.find(byShare, 0.1f));
+        assertEquals(List.of("a"), program.find(byPermit, permit));
+    }
+
+    @Test
+    void aComponentWithACodecIsNoKeyButAMapThatHasOneOpensWhole() {
+        var refusal = assertThrows(
+                DeclarationException.class, () -> open(Coded.class, Index.of("id", UUID.class, Coded::id)));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("only a Codec can read"), refusal::getMessage);
+        Coded coded = new Coded(new UUID(3, 4), "note");
+        Program<Coded> earlier = open(Coded.class, Index.on("id", String.class, "note"));
+        earlier.put("a", coded);
+        earlier.redeclare("id from id by UUID");
+        Program<Coded> program = open(Coded.class);
+        assertEquals(coded, program.map().get(program.scope(), "a"));
+        assertThrows(DeclarationException.class, () -> program.remove("a"));
+        assertTrue(program.map().dropIndex("id"));
+        program.remove("a");
     }
 
     @HeapName("Mode")
@@ -223,41 +222,35 @@ class StoredIndexKeysTest extends IndexCase {
         assertEquals(List.of("b"), newer.find(byPort, "Oslo"));
     }
 
-    @Test
-    void itRemovesThemBesideALambdasIndexToo() {
-        Program<OldLeg> older = open(OldLeg.class, Index.of("port", String.class, leg -> leg.port));
-        open(NewLeg.class, Index.of("port", String.class, leg -> leg.port)).put("a", new NewLeg("Hull", NewMode.AIR));
-        assertDoesNotThrow(() -> older.remove("a"));
-    }
+    @Immutable
+    @HeapName("Trip")
+    record OldTrip(List<Integer> days, OldMode mode) {}
+
+    @Immutable
+    @HeapName("Trip")
+    record NewTrip(List<Integer> days, NewMode mode) {}
 
     @Test
-    void andLeavesNoneOfTheirKeysBehind() {
-        Index<NewLeg, String> both = Index.ofEach("port", String.class, leg -> List.of(leg.port, "to " + leg.port));
-        Program<OldLeg> older =
-                open(OldLeg.class, Index.ofEach("port", String.class, leg -> List.of(leg.port, "to " + leg.port)));
-        Program<NewLeg> newer = open(NewLeg.class, both);
-        for (int i = 0; i < 100; i++) newer.put("k" + i, new NewLeg("p" + i, NewMode.AIR));
+    void itLeavesNoneOfTheirKeysBehindHoweverLargeTheIndexIs() {
+        List<Integer> days = IntStream.range(0, 1000).boxed().toList();
+        Program<NewTrip> writer = open(NewTrip.class);
+        for (int i = 0; i < 70; i++) writer.put("k" + i, new NewTrip(days, NewMode.AIR));
+        Index<NewTrip, Integer> byDay = Index.ofEach("day", Integer.class, NewTrip::days);
+        Program<NewTrip> newer = open(NewTrip.class, byDay);
+        Program<OldTrip> older = open(OldTrip.class);
         older.remove("k1");
         older.map().removeAsync(older.scope(), "k2").join();
-        older.put("k3", new OldLeg("Hull", OldMode.values()[0]));
-        assertEquals(2 * 98, newer.within(both, Range.all()).size());
-        assertEquals(List.of("k3"), newer.find(both, "to Hull"));
-    }
-
-    @Test
-    @KnownBug("newer-constant-stops-removal")
-    void itDoesSoHoweverLargeThatIndexIs() {
-        List<Integer> days = IntStream.range(0, 1000).boxed().toList();
-        Program<NewLeg> newer = open(NewLeg.class);
-        for (int i = 0; i < 70; i++) newer.put("k" + i, new NewLeg("Hull", NewMode.AIR));
-        open(NewLeg.class, Index.ofEach("day", Integer.class, _ -> days));
-        Program<OldLeg> older = open(OldLeg.class, Index.ofEach("day", Integer.class, _ -> days));
-        assertDoesNotThrow(() -> older.remove("k1"));
+        older.put("k3", new OldTrip(List.of(1000), OldMode.SEA));
+        assertEquals(67, newer.find(byDay, 999).size());
+        assertEquals(List.of("k3"), newer.find(byDay, 1000));
+        assertEquals(
+                67 * 1000 + 1,
+                newer.map().find(newer.scope(), byDay, Range.all()).count());
     }
 
     @Test
     void aTombstoneThatARemovalLeftIsNoEntry() {
-        Index<NewLeg, String> byPort = Index.of("port", String.class, leg -> leg.port);
+        Index<NewLeg, String> byPort = Index.of("port", String.class, NewLeg::port);
         Program<NewLeg> program = open(NewLeg.class, byPort);
         program.put("a", new NewLeg("Hull", NewMode.AIR));
         Scope raw = program.scope().raw();

@@ -5,6 +5,7 @@ import static io.driftwood.embedded.VersionModel.view;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
@@ -56,7 +57,6 @@ final class TwoVersionsRun implements AutoCloseable {
     private final Driftwood heap;
     private final long seed;
     private final boolean isNewerFirst;
-    private final boolean hasLambda;
     private final Random random = new Random(0);
     private final Scope raw;
     private final VersionedProgram older;
@@ -75,10 +75,9 @@ final class TwoVersionsRun implements AutoCloseable {
         this.heap = heap;
         this.seed = seed;
         this.isNewerFirst = isNewerFirst;
-        hasLambda = seed % 4 < 2;
         raw = heap.scope(PATIENCE);
-        VersionedProgram first = new VersionedProgram(heap, raw, "seed-" + seed, isNewerFirst, hasLambda);
-        VersionedProgram second = new VersionedProgram(heap, raw, "seed-" + seed, !isNewerFirst, hasLambda);
+        VersionedProgram first = new VersionedProgram(heap, raw, "seed-" + seed, isNewerFirst);
+        VersionedProgram second = new VersionedProgram(heap, raw, "seed-" + seed, !isNewerFirst);
         older = isNewerFirst ? second : first;
         newer = isNewerFirst ? first : second;
         channels = newer.types.stream()
@@ -185,8 +184,6 @@ final class TwoVersionsRun implements AutoCloseable {
                             choice,
                             cell,
                             stored));
-            // An index's lambda needs the old value, to say which keys are to go.
-            model.mayRefuse |= hasLambda && isMap && program.isIndexed(cell.kind) && !isReadable(stored, type);
             if (cell.home == Home.CHANNEL) useChannel();
             else if (choice < 1) remove();
             else if (choice < 2) scan();
@@ -212,7 +209,6 @@ final class TwoVersionsRun implements AutoCloseable {
 
         private Record next(@Nullable Object like, @Nullable Stored replaced) {
             Object record = values.record(type, like, false);
-            while (VersionedProgram.hasHalfAKey(record)) record = values.record(type, like, false);
             story.append("\n  stores ").append(record);
             cells.put(cell, model.newObject(record, type, replaced));
             // An index keeps the type of keys that it was built with.
@@ -318,6 +314,11 @@ final class TwoVersionsRun implements AutoCloseable {
         }
 
         private <I> void compare(VersionedProgram.Search<I> search, Map<Integer, Object> scanned) {
+            // The program that opened the map first has built the index, and a float one lacks a double's digits.
+            if (program == newer && !isNewerFirst && search.index().toString().equals("weight")) {
+                assertThrows(WrongTypeException.class, () -> map.find(context, search.index(), Range.all()));
+                return;
+            }
             Map<Integer, I> keys = new TreeMap<>();
             scanned.forEach((key, value) ->
                     keys.compute(key, (same, none) -> search.key().apply(value)));

@@ -70,14 +70,18 @@ class UnlinkingWhenFullTest {
         }
     }
 
-    @Immutable
-    record Paper(int first, int step, int count, int padding) {
-        static final Index<Paper, String> BY_LINE = Index.ofEach("line", String.class, Paper::lines);
+    record Line(String number, String padding) {}
 
-        List<String> lines() {
-            return IntStream.range(0, count)
-                    .mapToObj(i -> (100_000 + first + i * step) + "x".repeat(padding))
-                    .toList();
+    @Immutable
+    record Paper(List<String> numbers, String padding) {
+        static final Index<Paper, Line> BY_LINE = Index.on("line", Line.class, "(numbers[],padding)");
+
+        Paper(int first, int step, int count, int padding) {
+            this(
+                    IntStream.range(0, count)
+                            .mapToObj(i -> "" + (100_000 + first + i * step))
+                            .toList(),
+                    "x".repeat(padding));
         }
     }
 

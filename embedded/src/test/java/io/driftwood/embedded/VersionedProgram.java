@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One of {@link TwoVersions}, with a map and a list open for each of its types. */
 final class VersionedProgram implements AutoCloseable {
-    /** The first of each is a lambda. */
+    private static final Index<Object, String> BY_PART = Index.on("part", String.class, "part.name");
+
     private static final List<Search<?>> OLD_SEARCHES = List.of(
             search(
-                    "part",
-                    String.class,
+                    BY_PART,
                     (Old.Crate crate) ->
                             crate.part() == null ? null : crate.part().name()),
             search("name", String.class, Old.Crate::name),
@@ -33,10 +33,11 @@ final class VersionedProgram implements AutoCloseable {
             search("lane", Old.Lane.class, Old.Crate::lane));
 
     private static final List<Search<?>> NEW_SEARCHES = List.of(
-            search(
-                    "part",
-                    String.class,
-                    (New.Crate crate) -> crate.part() instanceof New.Piece piece ? piece.label() : null),
+            search(BY_PART, (New.Crate crate) -> switch (crate.part()) {
+                case null -> null;
+                case New.Piece piece -> piece.label();
+                case New.Bulk bulk -> bulk.name();
+            }),
             search("name", String.class, New.Crate::owner),
             search("count", Long.class, New.Crate::count),
             search("weight", Double.class, New.Crate::weight),
@@ -57,20 +58,23 @@ final class VersionedProgram implements AutoCloseable {
     record Search<I>(Index<Object, I> index, Function<Object, @Nullable I> key) {}
 
     private static <V, I> Search<I> search(String name, Class<I> keyType, Index.Key<V, @Nullable I> key) {
-        return new Search<>((Index<Object, I>) Index.of(name, keyType, key), value -> key.apply((V) value));
+        return search((Index<Object, I>) Index.of(name, keyType, key), key);
     }
 
-    static boolean hasHalfAKey(Object value) {
+    private static <V, I> Search<I> search(Index<Object, I> index, Function<V, @Nullable I> key) {
+        return new Search<>(index, value -> key.apply((V) value));
+    }
+
+    private static boolean hasHalfAKey(Object value) {
         return value instanceof New.Crate crate
                 && crate.gate() != null
                 && crate.gate().way() == null;
     }
 
-    VersionedProgram(Driftwood heap, Scope raw, String name, boolean isNewer, boolean hasLambda) {
+    VersionedProgram(Driftwood heap, Scope raw, String name, boolean isNewer) {
         types = isNewer ? New.TYPES : Old.TYPES;
         fields = isNewer ? New.FIELDS : Old.FIELDS;
-        searches = (isNewer ? NEW_SEARCHES : OLD_SEARCHES)
-                .stream().skip(hasLambda ? 0 : 1).toList();
+        searches = isNewer ? NEW_SEARCHES : OLD_SEARCHES;
         Schema schema = Schema.declare(heap, types.toArray(Class<?>[]::new));
         scope = schema.in(raw);
         for (int kind = 0; kind < types.size(); kind++) {

@@ -1,24 +1,18 @@
 package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.collections.Range;
-import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -26,9 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** One of the programs that share an index has widened a number. */
 class WidenedIndexTest extends IndexCase {
-    private static final Index<Older, Double> OLD_LAMBDA = Index.of("weight", Double.class, it -> (double) it.weight);
-    private static final Index<Newer, Double> NEW_LAMBDA = Index.of("weight", Double.class, it -> it.weight);
-
     @Immutable
     @HeapName("Parcel")
     record Older(int count, float weight) {}
@@ -66,7 +57,7 @@ class WidenedIndexTest extends IndexCase {
     }
 
     @Test
-    void bothSearchAnIndexOnAnAccessorWhicheverHasBuiltIt() {
+    void bothSearchAnIndexWhicheverHasBuiltItUnlessItHasRoundedTheirKeys() {
         open(
                         Older.class,
                         Index.of("count1", Integer.class, Older::count),
@@ -105,7 +96,8 @@ class WidenedIndexTest extends IndexCase {
             Program<Newer> newer = open(Newer.class, longs, doubles);
             assertSearchesEqualScans(
                     newer, longs, Newer::count, List.of(Long.MIN_VALUE, -1L << 31, 5L, 1L << 31, Long.MAX_VALUE));
-            assertSearchesEqualScans(newer, doubles, Newer::weight, weights);
+            if (builder == 1) assertThrows(WrongTypeException.class, () -> newer.find(doubles, 0.1));
+            else assertSearchesEqualScans(newer, doubles, Newer::weight, weights);
         }
     }
 
@@ -119,110 +111,6 @@ class WidenedIndexTest extends IndexCase {
         older.map().dropIndex("count");
         newer.put("a", large);
         assertEquals(large, newer.map().get(newer.scope(), "a"));
-    }
-
-    @Test
-    void aLambdaThatWasBuiltOnFloatsTakesNoValueThatTheyWouldGiveOtherKeys() {
-        Program<Older> older = open(Older.class, OLD_LAMBDA);
-        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
-        newer.put("a", new Newer(0, 0.5));
-        assertThrows(WrongTypeException.class, () -> newer.put("b", new Newer(0, 0.1)));
-        assertEquals(List.of("a"), older.within(OLD_LAMBDA, Range.all()));
-        assertEquals(
-                "weight from ?Parcel.weight by Double",
-                older.scope().raw().read(older.map().ref()).getString(1));
-    }
-
-    @Test
-    void aLambdaIsNotBuiltFromRoundedValues() {
-        open(Newer.class).put("a", new Newer(0, 0.1));
-        var failure = assertThrows(PartlyDoneException.class, () -> open(Older.class, OLD_LAMBDA));
-        assertInstanceOf(WrongTypeException.class, failure.getCause());
-    }
-
-    @Test
-    void aLambdaThatIgnoresTheWidenedNumberServesBoth() {
-        Index<Older, Long> oldTens = Index.of("tens", Long.class, it -> it.count / 10L);
-        Index<Newer, Long> newTens = Index.of("tens", Long.class, it -> it.count / 10);
-        open(Newer.class).put("a", new Newer(11, 0.1));
-        Program<Older> older = open(Older.class, oldTens);
-        Program<Newer> newer = open(Newer.class, newTens);
-        newer.put("b", new Newer(22, 0.1));
-        older.put("b", new Older(33, 0.1f));
-        older.remove("a");
-        assertEquals(List.of("b"), newer.within(newTens, Range.all()));
-        assertEquals(List.of("b"), older.find(oldTens, 3L));
-    }
-
-    @HeapName("Load")
-    record OldLoad(Map<String, Float> weights) {}
-
-    @HeapName("Load")
-    record NewLoad(Map<String, Double> weights) {}
-
-    @Immutable
-    @HeapName("Lorry")
-    record OldLorry(Optional<OldLoad> load) {}
-
-    @Immutable
-    @HeapName("Lorry")
-    record NewLorry(Optional<NewLoad> load) {}
-
-    @Test
-    void aFloatDeepInsideAValueCountsToo() {
-        open(
-                OldLorry.class,
-                Index.ofEach(
-                        "weight",
-                        Double.class,
-                        it -> it.load.orElseThrow().weights.values().stream()
-                                .map(Float::doubleValue)
-                                .toList()));
-        Program<NewLorry> newer = open(
-                NewLorry.class,
-                Index.ofEach(
-                        "weight",
-                        Double.class,
-                        it -> it.load.orElseThrow().weights.values()));
-        newer.put("a", new NewLorry(Optional.of(new NewLoad(Map.of("sand", 0.5)))));
-        assertThrows(
-                WrongTypeException.class,
-                () -> newer.put("b", new NewLorry(Optional.of(new NewLoad(Map.of("sand", 0.1))))));
-    }
-
-    @Test
-    void aLambdaThatRemembersNoFloatsHidesNothingFromAProgramThatHasThem() {
-        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
-        newer.put("early", new Newer(0, 0.5));
-        try {
-            Program<Older> older = open(Older.class, OLD_LAMBDA);
-            newer.put("late", new Newer(0, 0.1));
-            assertEquals(List.of("late"), older.find(OLD_LAMBDA, (double) 0.1f));
-        } catch (DeclarationException | WrongTypeException refusal) {
-            assertFalse(refusal.mayHaveTakenEffect());
-        }
-    }
-
-    @Test
-    void aWriteThatWasNeverCommittedMarksNothingAndTheNextStillDoes() {
-        Program<Newer> newer = open(Newer.class, NEW_LAMBDA);
-        newer.put("early", new Newer(0, 0.5));
-        Program<Older> older = open(Older.class, OLD_LAMBDA);
-        assertThrows(
-                ArithmeticException.class,
-                () -> newer.scope().update(tx -> {
-                    newer.map().put(tx, "a", new Newer(0, 0.1));
-                    newer.map().put(tx, "b", new Newer(0, 0.1));
-                    throw new ArithmeticException();
-                }));
-        assertEquals(List.of("early"), older.find(OLD_LAMBDA, 0.5));
-        newer.scope().update(tx -> newer.map().putAll(tx, Map.of("a", new Newer(0, 0.1), "b", new Newer(0, 0.2))));
-        newer.map().putAsync(newer.scope(), "c", new Newer(0, 0.3)).join();
-        assertThrows(WrongTypeException.class, () -> older.find(OLD_LAMBDA, (double) 0.1f));
-        assertEquals(List.of("a"), open(Newer.class, NEW_LAMBDA).find(NEW_LAMBDA, 0.1));
-        assertEquals(
-                "weight from ?!Parcel.weight by Double",
-                older.scope().raw().read(older.map().ref()).getString(1));
     }
 
     @HeapName("Spot")
@@ -255,7 +143,7 @@ class WidenedIndexTest extends IndexCase {
     record NewBuoy(NewSpot spot) {}
 
     @Test
-    void bothSearchKeysWithFloatsInsideThemWhicheverHasBuiltTheIndex() {
+    void aKeyWithFloatsInsideItIsSearchedOnlyAtTheIndexsOwnWidth() {
         open(OldBuoy.class, Index.of("spot1", OldSpot.class, OldBuoy::spot));
         Program<NewBuoy> writer = open(NewBuoy.class, Index.of("spot2", NewSpot.class, NewBuoy::spot));
         double[] numbers = {-1e300, -1e-300, 0, Math.nextDown(0.1), 0.1, Math.nextUp(0.1), 0.5, Double.NaN};
@@ -272,11 +160,17 @@ class WidenedIndexTest extends IndexCase {
         List<OldSpot> oldBounds = bounds.stream()
                 .map(it -> new OldSpot(it.quay, (int) it.row, (float) it.depth, (float) it.tide))
                 .toList();
-        for (String name : List.of("spot1", "spot2")) {
-            Index<OldBuoy, OldSpot> floats = Index.of(name, OldSpot.class, OldBuoy::spot);
-            assertSearchesEqualScans(open(OldBuoy.class, floats), floats, OldBuoy::spot, oldBounds);
-            Index<NewBuoy, NewSpot> doubles = Index.of(name, NewSpot.class, NewBuoy::spot);
-            assertSearchesEqualScans(open(NewBuoy.class, doubles), doubles, NewBuoy::spot, bounds);
-        }
+        Index<OldBuoy, OldSpot> floats = Index.of("spot1", OldSpot.class, OldBuoy::spot);
+        Program<OldBuoy> older = open(OldBuoy.class);
+        assertSearchesEqualScans(older, floats, OldBuoy::spot, oldBounds);
+        assertSearchesEqualScans(writer, Index.of("spot2", NewSpot.class, NewBuoy::spot), NewBuoy::spot, bounds);
+        assertThrows(
+                WrongTypeException.class,
+                () -> older.within(Index.of("spot2", OldSpot.class, OldBuoy::spot), Range.all()));
+        assertThrows(
+                WrongTypeException.class,
+                () -> writer.within(Index.of("spot1", NewSpot.class, NewBuoy::spot), Range.all()));
+        for (int i = 0; i < 100; i++) writer.remove("k" + i);
+        assertEquals(List.of(), older.within(floats, Range.all()));
     }
 }

@@ -27,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -132,17 +133,18 @@ class LimitsTest extends SmallCluster {
         }
     }
 
+    @Immutable
+    record Tagged(List<String> tags) {}
+
     private void putWithIndexKeys(int count, int bytesEach) {
-        Schema schema = Schema.declare(heap, Indexed.class);
-        Index<Indexed, String> index = Index.ofEach(
-                "many",
-                String.class,
-                _ -> IntStream.range(0, count)
-                        .mapToObj(i -> i + "x".repeat(bytesEach))
-                        .toList());
+        Schema schema = Schema.declare(heap, Tagged.class);
+        Index<Tagged, String> index = Index.ofEach("many", String.class, Tagged::tags);
+        List<String> tags = IntStream.range(0, count)
+                .mapToObj(i -> i + "x".repeat(bytesEach))
+                .toList();
         try (TypedScope scope = schema.scope();
-                HeapMap<Long, Indexed> map = HeapMap.create(schema, Long.class, Indexed.class, index)) {
-            map.put(scope, 1L, new Indexed(1));
+                HeapMap<Long, Tagged> map = HeapMap.create(schema, Long.class, Tagged.class, index)) {
+            map.put(scope, 1L, new Tagged(tags));
         }
     }
 

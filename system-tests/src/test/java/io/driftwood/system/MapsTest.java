@@ -47,11 +47,13 @@ import org.junit.jupiter.api.Test;
 /** Maps, sorted maps and indexes, against plain models, and from two programs whose memories of the trees go stale. */
 class MapsTest extends SmallCluster {
     @Immutable
-    record Cargo(int port, int weight) {
-        // It is no accessor, so only programs that declare it can keep it up.
-        static final Index<Cargo, Integer> BY_PORT = Index.of("port", Integer.class, cargo -> cargo.port);
-        static final Index<Cargo, Integer> BY_DIGIT =
-                Index.ofEach("digit", Integer.class, cargo -> List.of(cargo.weight % 10, cargo.weight / 10 % 10));
+    record Cargo(int port, int weight, List<Integer> digits) {
+        static final Index<Cargo, Integer> BY_PORT = Index.of("port", Integer.class, Cargo::port);
+        static final Index<Cargo, Integer> BY_DIGIT = Index.ofEach("digit", Integer.class, Cargo::digits);
+
+        Cargo(int port, int weight) {
+            this(port, weight, List.of(weight % 10, weight / 10 % 10));
+        }
     }
 
     record Counter(long count, byte[] padding) {
@@ -394,7 +396,7 @@ class MapsTest extends SmallCluster {
     @Test
     void anIndexIsBuiltUnderWritersAndNoneCanMissIt() throws Exception {
         var unaware = hashed("grown").get(0);
-        var ready = hashed("grown", Cargo.BY_PORT.withoutBuilding()).get(1);
+        var ready = hashed("grown").get(1);
         try (TypedScope scope = scope(0)) {
             scope.update(tx -> IntStream.range(0, 500).forEach(key -> unaware.put(tx, key, new Cargo(key % 7, 0))));
             AtomicBoolean isBuilt = new AtomicBoolean();
@@ -414,8 +416,9 @@ class MapsTest extends SmallCluster {
             });
             try (TypedScope theirs = scope(1)) {
                 assertEquals(contents(unaware.stream(scope)), contents(ready.find(theirs, Cargo.BY_PORT, Range.all())));
-                assertThrows(DeclarationException.class, () -> unaware.put(scope, 1, new Cargo(1, 1)));
-                assertThrows(DeclarationException.class, () -> scope.update(tx -> unaware.remove(tx, 1)));
+                unaware.put(scope, 1, new Cargo(1, 1));
+                scope.update(tx -> unaware.remove(tx, 2));
+                assertEquals(contents(unaware.stream(scope)), contents(ready.find(theirs, Cargo.BY_PORT, Range.all())));
                 assertTrue(unaware.dropIndex("port"));
                 assertThrows(DeclarationException.class, () -> contents(ready.find(theirs, Cargo.BY_PORT, 0)));
                 unaware.put(scope, 1, new Cargo(1, 1));
@@ -451,17 +454,11 @@ class MapsTest extends SmallCluster {
         assertThrows(WrongTypeException.class, () -> HeapMap.open(schema, "one-list", Integer.class, Cargo.class));
         assertThrows(DeclarationException.class, () -> HeapMap.open(schema, "one-map", Long.class, Cargo.class));
         assertThrows(DeclarationException.class, () -> sorted("one-map"));
-        assertThrows(DeclarationException.class, () -> hashed("one-map", Index.of("port", String.class, _ -> "")));
+        assertThrows(DeclarationException.class, () -> hashed("one-map", Index.on("port", String.class, "port")));
         Index<Counter, Long> onMutable = Index.of("count", Long.class, Counter::count);
         assertThrows(DeclarationException.class, () -> HeapMap.create(schema, Long.class, Counter.class, onMutable));
-        try (TypedScope scope = scope(0)) {
-            var first = hashed("one-map", Cargo.BY_PORT).get(0);
-            Index<Cargo, Integer> byWeight = Index.of("port", Integer.class, Cargo::weight);
-            var changed = hashed("one-map", byWeight).get(0);
-            first.put(scope, 1, new Cargo(1, 2));
-            assertThrows(DeclarationException.class, () -> changed.remove(scope, 1));
-            assertThrows(DeclarationException.class, () -> hashed("one-map", byWeight));
-        }
+        Index<Cargo, Integer> byWeight = Index.of("port", Integer.class, Cargo::weight);
+        assertThrows(DeclarationException.class, () -> hashed("one-map", byWeight));
     }
 
     @Test

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** What the calls work on. Each value holds its own key, so that every answer can be checked. */
 final class CallData implements AutoCloseable {
     static final Index<Event, Long> BY_TIME = Index.of("time", Long.class, Event::key);
-    static final Index<Event, Long> BY_LOT = Index.of("lot", Long.class, event -> lotOf(event.key));
+    static final Index<Event, Long> BY_LOT = Index.of("lot", Long.class, Event::lot);
 
     private static final int LOADERS = 64;
 
@@ -38,7 +38,11 @@ final class CallData implements AutoCloseable {
     }
 
     @Immutable
-    record Event(long key) {}
+    record Event(long key, long lot) {
+        Event(long key) {
+            this(key, lotOf(key));
+        }
+    }
 
     /** Is made when it is first asked for. */
     static final class Lazy<T> {

@@ -43,8 +43,8 @@ final class Damage {
 
     /** Whether an entry of an index is missing from its map, in a cluster that has had a loss. It may only have changed since. */
     static CompletableFuture<Boolean> isSuspect(BTree map, Source reader, byte[] key, @Nullable View value) {
-        if (!map.schema.heap().hasHadLoss()) return CompletableFuture.completedFuture(false);
-        Ref indexed = Objects.requireNonNull(value).ref();
+        if (value == null || !map.schema.heap().hasHadLoss()) return CompletableFuture.completedFuture(false);
+        Ref indexed = value.ref();
         TypedScope scope = map.scopeFor(reader);
         return CompletableFuture.completedFuture(new Source(scope))
                 .thenCompose(source -> map.lookUp(source, Index.keyInMap(key), null))

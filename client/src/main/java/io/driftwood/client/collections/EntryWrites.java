@@ -12,13 +12,10 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
-import io.driftwood.client.typed.StoredRecord;
+import io.driftwood.client.typed.StoredObject;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryWrites<V> {
     private final Merger merger;
     private final BTree tree;
-    private final Indexes<V> indexes;
+    private final Indexes indexes;
     private final Class<V> type;
     private final ReadPath valuePath;
 
@@ -52,7 +49,7 @@ final class EntryWrites<V> {
         static final Way USUAL = new Way(null, false);
     }
 
-    EntryWrites(Merger merger, Indexes<V> indexes, Class<V> type) {
+    EntryWrites(Merger merger, Indexes indexes, Class<V> type) {
         this.merger = merger;
         this.tree = merger.tree;
         this.indexes = indexes;
@@ -154,12 +151,11 @@ final class EntryWrites<V> {
             final EntryWrite<V> write;
             final Lookup found;
             List<IndexEdit> edits = List.of();
-            private Map<Merger, NavigableSet<byte[]>> sought = Map.of();
 
             @Nullable
             Ref next;
 
-            private List<Indexes.Kept<V>> kept = List.of();
+            private List<Indexes.Kept> kept = List.of();
             private @Nullable View oldView;
             private @Nullable View nextView;
             private @Nullable Draft draft;
@@ -204,29 +200,10 @@ final class EntryWrites<V> {
                         pace,
                         tx,
                         () -> pace.after(indexes.stored(source, oldView, null))
-                                .<@Nullable StoredRecord>thenCompose(this::seekKeysIfUnreadable)
-                                .<@Nullable StoredRecord, @Nullable StoredRecord>thenCombine(
-                                        pace.after(indexes.stored(source, nextView, draft)), (before, after) -> {
-                                            edits = indexes.plan(tx, write.key(), found, before, after, sought);
-                                            return after;
-                                        })
-                                .thenCompose(after -> indexes.markRounding(pace, tx, write.key(), found.tag(), after)));
-            }
-
-            private CompletableFuture<@Nullable StoredRecord> seekKeysIfUnreadable(@Nullable StoredRecord old) {
-                CompletableFuture<@Nullable StoredRecord> done = completedFuture(old);
-                for (Indexes.Kept<V> index : kept) {
-                    // The leaves do not show the keys of a value that this attempt has put.
-                    if (old == null || !index.keys().cannotRead(old) || changes.hasChanged(write.key())) continue;
-                    done = done.<@Nullable NavigableSet<byte[]>>thenCompose(same ->
-                                    pace.after(new KeySeeker(index.merger().tree, tx, write.key()).from(Keys.FIRST)))
-                            .<@Nullable StoredRecord>thenApply(keys -> {
-                                sought = new HashMap<>(sought);
-                                if (keys != null) sought.put(index.merger(), keys);
-                                return old;
-                            });
-                }
-                return done;
+                                .<@Nullable StoredObject>thenAcceptBoth(
+                                        pace.after(indexes.stored(source, nextView, draft)),
+                                        (before, after) ->
+                                                edits = indexes.plan(tx, write.key(), found, before, after)));
             }
 
             CompletableFuture<?> makeValueApart() {

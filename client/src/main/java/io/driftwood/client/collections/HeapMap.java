@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -77,8 +76,6 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Reopening<OpenedMap<V>> opened;
 
     private final int keyAt;
-    /** By the id of each index's root. A rejoin does not undo them. */
-    private final Map<Long, CheckProgress> checks = new ConcurrentHashMap<>();
 
     /** To be closed with it. They are held weakly, since it is not told of those that are closed first. */
     private final Set<Watch<?>> watches = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -124,7 +121,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                     OpenedMap::close);
             // Only here. A call that opens it again after an expiry must not build an index that was dropped since.
             try {
-                opened.get(scope).indexes().prepare(scope);
+                new IndexUpkeep(opened.get(scope), type).prepare(scope);
             } catch (RuntimeException e) {
                 opened.close();
                 throw e;
@@ -158,7 +155,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);
-            Indexes<V> indexes = new Indexes<>(schema, kept, header, merger, type, declared, checks);
+            Indexes indexes = new Indexes(schema, kept, header, merger, type, declared);
             OpenedMap<V> parts = new OpenedMap<>(kept, header, merger, indexes, type);
             undo = parts::close;
             tree.await(tree.readLevel(new Source(scope)));
@@ -207,7 +204,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /**
      * The map under a named root, which is made if there is none. Any number of programs may do this at once. An index
-     * that the map lacks is built before this returns.
+     * that the map lacks, or that has to be replaced, is built before this returns.
      */
     @SafeVarargs
     public static <K, V> HeapMap<K, V> open(
@@ -530,10 +527,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        return new IndexSearch<>(opened.get(context), opened.name, context, index, range)
-                .run(
-                        (tree, bounds) -> scan(tree, context, bounds, valuePath),
-                        item -> entry(item, Index.inMapAt(item.key())));
+        return new IndexSearch<>(
+                        opened.get(context),
+                        opened.name,
+                        context,
+                        index,
+                        range,
+                        (tree, bounds) -> scan(tree, context, bounds, valuePath))
+                .stream(item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
@@ -542,7 +543,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             OpenedMap<V> parts = opened.get(scope);
             // Its steps have scopes of their own, and no guard. So a read comes first, whose reply tells of any recall.
             opened.name.read(scope, () -> scope.raw().read(parts.header()));
-            boolean wasThere = parts.indexes().drop(name);
+            boolean wasThere = new IndexUpkeep(parts, type).drop(name);
             Supplier<Boolean> confirmation = () -> opened.name.read(scope, () -> wasThere);
             return wasThere ? Parts.inSteps("the drop of index " + name, confirmation) : confirmation.get();
         }

@@ -8,96 +8,85 @@ import java.io.Serializable;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A way to find a map's entries by something in their values. Keep it in a constant, and give it to {@code HeapMap.open}.
+ * A way to find a map's entries by something that is stored in their values. Keep it in a constant, and give it to {@code HeapMap.open}.
  *
  * <pre>{@code
  * static final Index<Shipment, Status> BY_STATUS = Index.of("status", Status.class, Shipment::status);
- * static final Index<Shipment, String> BY_TERMINAL = Index.ofEach("terminal", String.class, Shipment::terminals);
+ * static final Index<Shipment, String> BY_TERMINAL = Index.on("terminal", String.class, "legs[].from|legs[].to");
  * }</pre>
  *
- * The heap knows it by its name. Its function must depend on nothing but the value, and be the same in every program: to
- * change it, use another name. If the function is a record's accessor, as the first is, and the record's own code
- * does not change that component, the heap remembers which. Then even programs
- * that have never heard of the index keep it up to date, so it can be added while they run. Any other function is given each value
- * as it is stored, and not the record that was put.
+ * The heap remembers its name and where its keys come from, and none of the program's code runs to make them. So even programs that have
+ * never heard of the index keep it up to date, and it can be added while they run. A value whose key is null is not in the index.
  */
 public final class Index<V, I> {
     final String name;
     final KeyCodec<I> codec;
-    final boolean isBuiltAtOpen;
+    final KeyPath path;
+    final boolean isDerived;
 
-    /** What the heap calls the record's component that is the key. Null if the key is worked out in any other way. */
-    final @Nullable String component;
-
-    private final Function<V, ? extends Collection<? extends @Nullable I>> keys;
-
-    /** It is serializable only because that shows whether it is a record's accessor. */
+    /** A reference to a record's accessor. It is serializable only because that lets its name be found, and it is never called. */
     @FunctionalInterface
     public interface Key<V, I extends @Nullable Object> extends Function<V, I>, Serializable {}
 
-    private Index(
-            String name,
-            KeyCodec<I> codec,
-            Function<V, ? extends Collection<? extends @Nullable I>> keys,
-            @Nullable String component,
-            boolean isBuiltAtOpen) {
+    private Index(String name, Class<I> keyType, KeyPath path, boolean isDerived) {
         if (!name.matches("[\\w.$/-]{1,100}"))
             throw new DeclarationException("the name '" + name + "' must be 1 to 100 letters, digits and _.$/-");
         this.name = name;
-        this.codec = codec;
-        this.keys = keys;
-        this.component = component;
-        this.isBuiltAtOpen = isBuiltAtOpen;
+        this.codec = KeyCodec.forIndex(keyType);
+        this.path = path;
+        this.isDerived = isDerived;
     }
 
-    /** A value whose key is null is not in the index. */
-    public static <V, I> Index<V, I> of(String name, Class<I> keyType, Function<V, ? extends @Nullable I> key) {
-        return ofEach(name, keyType, value -> Collections.singleton(key.apply(value)));
+    /** The key is a component. */
+    public static <V, I> Index<V, I> of(String name, Class<I> keyType, Key<V, ? extends @Nullable I> accessor) {
+        return new Index<>(name, keyType, KeyPath.to(componentOf(name, keyType, accessor)), false);
     }
 
-    /** The same, for a lambda or a method reference. */
-    public static <V, I> Index<V, I> of(String name, Class<I> keyType, Key<V, ? extends @Nullable I> key) {
-        RecordComponent component = Field.componentOf(key);
-        return new Index<>(
-                name,
-                KeyCodec.forIndex(keyType),
-                value -> Collections.singleton(key.apply(value)),
-                component == null || !StoredComponents.isGivenAsStored(component)
-                        ? null
-                        : Declaration.nameOf(component),
-                true);
-    }
-
-    /** A value is found by each of its keys. */
+    /** A value is found by each element of a component. */
     public static <V, I> Index<V, I> ofEach(
-            String name, Class<I> keyType, Function<V, ? extends Collection<? extends @Nullable I>> keys) {
-        return new Index<>(name, KeyCodec.forIndex(keyType), keys, null, true);
+            String name, Class<I> keyType, Key<V, ? extends Collection<? extends @Nullable I>> accessor) {
+        return new Index<>(name, keyType, new KeyPath.Step(componentOf(name, keyType, accessor), 1, null), false);
     }
 
     /**
-     * The same index, for a program that is to keep it up to date once another has built it. Unless an index's function is a record's accessor, only programs that declare it
-     * can write to its map, so give them all this before any is given the index itself.
+     * The keys are what a path leads to, by the heap's names for components.
+     *
+     * <ul>
+     *   <li>{@code booking.port} is a component of a nested record.
+     *   <li>{@code legs[].from} is that of each element of a list or a set. A map's elements have a {@code key} and a {@code value}.
+     *   <li>{@code from|to} gives the keys of both.
+     *   <li>{@code (port,side)} is for a key that is a record, and has a path for each of that record's components.
+     * </ul>
      */
-    public Index<V, I> withoutBuilding() {
-        return new Index<>(name, codec, keys, component, false);
+    public static <V, I> Index<V, I> on(String name, Class<I> keyType, String path) {
+        return new Index<>(name, keyType, KeyPath.parse(path), false);
     }
 
-    boolean isOfAnotherComponent(Index<?, ?> other) {
-        return component != null && other.component != null && !component.equals(other.component);
+    /**
+     * The key is a component that the program computes from others. A program whose record lacks it would pass the old key on to a changed
+     * value, so it can only remove entries.
+     */
+    public static <V, I> Index<V, I> derived(String name, Class<I> keyType, Key<V, ? extends @Nullable I> accessor) {
+        return Index.<V, I>of(name, keyType, accessor).asDerived();
     }
 
-    /** What its function gives, each as a {@link #treeKey}. */
-    NavigableSet<byte[]> treeKeys(V value, byte[] inMap) {
-        NavigableSet<byte[]> all = new TreeSet<>(Keys.ORDER);
-        for (I key : keys.apply(value)) if (key != null) all.add(treeKey(codec.encode(key), inMap));
-        return all;
+    private Index<V, I> asDerived() {
+        return new Index<>(name, codec.type(), path, true);
+    }
+
+    private static String componentOf(String name, Class<?> keyType, Serializable accessor) {
+        RecordComponent component = Field.componentOf(accessor);
+        if (component != null) return Declaration.nameOf(component);
+        String start = "(\"" + name + "\", " + keyType.getSimpleName() + ".class, ";
+        throw new DeclarationException("the index " + name + " is given a lambda, or a method that is no record's"
+                + " accessor, but its keys must be stored in the value. Write one of these:"
+                + "\n  Index.of" + start + "Shipment::port) for a component, or Index.ofEach for its elements"
+                + "\n  Index.on" + start + "\"legs[].from|legs[].to\") for what is nested, or for several components"
+                + "\n  Index.derived" + start + "Shipment::key) for a computed key, once it is a component");
     }
 
     /** A value's key in the index, then its key in the map, and the length of that. */

@@ -32,7 +32,7 @@ import java.util.function.BiFunction;
  *
  * Each step can be taken again, so any number of programs may build at once, or finish the work of one that has died.
  *
- * @param entriesOf gives the index's entries for a leaf of the map. It runs on the caller's thread, since it calls the program's code
+ * @param entriesOf gives the index's entries for a leaf of the map. It runs on the caller's thread, since it may block
  */
 record IndexBuild(
         BTree map, ReadPath valuePath, Merger index, long bit, BiFunction<Source, TreeNode, List<Entry>> entriesOf) {

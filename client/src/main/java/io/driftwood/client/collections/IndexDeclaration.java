@@ -1,38 +1,43 @@
 package io.driftwood.client.collections;
 
-import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
-import io.driftwood.client.typed.Floats;
 import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a map's header remembers of an index, as in {@code port from origin by String}. This is a stored format.
+ * What a map's header remembers of an index, as in {@code port from origin by String}. This is a stored format. After {@code from} comes
+ * one of these:
  *
- * @param from the component that is the key. For any other function it is a question mark, and then the {@link Floats} of the program that
- *     added the index, with commas between them. Earlier releases left out those, and the earliest all of it. Any
- *     {@link RoundingMarks} follow an exclamation mark
+ * <ul>
+ *   <li>A component's name. Clients of every protocol keep such an index up.
+ *   <li>The form of its entries, a colon, and a {@link KeyPath}, as in {@code values:legs[].from}. The path of a derived component begins
+ *       with {@code =}. No component has a colon in its name, so a client of protocol 10 takes this for one that is missing, and writes
+ *       nothing. A later client does the same with a form that it does not know.
+ *   <li>Anything that begins with a question mark. This is a <b>legacy index</b>, whose keys came from a program's function. So is one
+ *       with no {@code from} at all, which only converted data has.
+ * </ul>
+ *
  * @param keys see {@link KeyCodec#declaration}
  */
 record IndexDeclaration(String name, @Nullable String from, String keys) {
+    /** From then on no client can run a function, and so none could build a legacy index again once it has been replaced. */
+    static final int PATHS_SINCE_PROTOCOL = 11;
+
+    /** The form in which an entry points to the map's value. */
+    private static final String VALUES = "values:";
+
+    private static final String DERIVED = "=";
     private static final String FUNCTION = "?";
-    private static final String MARKS = "!";
     private static final Pattern FORM = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
-    private static final Pattern FLOAT = Pattern.compile("[^?,]+");
 
-    static IndexDeclaration of(Index<?, ?> index, Class<?> values) {
-        String from = index.component != null ? index.component : FUNCTION + String.join(",", Floats.in(values));
-        return new IndexDeclaration(index.name, from, index.codec.declaration());
-    }
-
-    static IndexDeclaration in(View header, int field) {
-        return parse(header.getString(field));
+    /** Before paths are in force it gives a legacy index, which the last release's programs can keep up with their functions. */
+    static IndexDeclaration of(Index<?, ?> index, int protocol) {
+        String from = index.isDerived ? null : index.path.component();
+        if (from == null && protocol >= PATHS_SINCE_PROTOCOL)
+            from = VALUES + (index.isDerived ? DERIVED : "") + index.path;
+        return new IndexDeclaration(index.name, from == null ? FUNCTION : from, index.codec.declaration());
     }
 
     static IndexDeclaration parse(String line) {
@@ -42,38 +47,31 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
     }
 
     byte[] toBytes() {
-        return (name + " from " + from + " by " + keys).getBytes(StandardCharsets.UTF_8);
+        return toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    boolean isOfEarlierRelease() {
+    boolean isConverted() {
         return from == null;
     }
 
+    boolean isLegacy() {
+        return from == null || from.startsWith(FUNCTION);
+    }
+
+    boolean isDerived() {
+        return from != null && from.startsWith(VALUES + DERIVED);
+    }
+
+    /** Null for a legacy index, and for one whose entries are of a later release's form. */
     @Nullable
-    String component() {
-        return from == null || from.startsWith(FUNCTION) ? null : from;
+    KeyPath path() {
+        if (from == null || isLegacy()) return null;
+        if (from.startsWith(VALUES)) return KeyPath.parse(from.substring(VALUES.length() + (isDerived() ? 1 : 0)));
+        return from.contains(":") ? null : KeyPath.to(from);
     }
 
-    Set<String> floats() {
-        return componentsIn(0);
-    }
-
-    /** Some entry would have other keys if these were floats. */
-    Set<String> unrounded() {
-        return componentsIn(1);
-    }
-
-    IndexDeclaration withUnrounded(Set<String> components) {
-        Set<String> all = new TreeSet<>(components);
-        all.addAll(unrounded());
-        return new IndexDeclaration(name, FUNCTION + String.join(",", floats()) + MARKS + String.join(",", all), keys);
-    }
-
-    private Set<String> componentsIn(int part) {
-        if (from == null || !from.startsWith(FUNCTION)) return Set.of();
-        return FLOAT.matcher((from + MARKS).split(MARKS, -1)[part])
-                .results()
-                .map(MatchResult::group)
-                .collect(Collectors.toCollection(TreeSet::new));
+    @Override
+    public String toString() {
+        return name + (from == null ? "" : " from " + from) + " by " + keys;
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A key that is to change in an index, once it has been looked up. It is to lead to the entry's new value, or to go. */
 record IndexEdit(
         BTree index,
-        IndexKeys<?> keys,
+        IndexKeys keys,
         TreeChanges changes,
         byte[] key,
         CompletableFuture<Lookup> found,

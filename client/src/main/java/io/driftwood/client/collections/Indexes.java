@@ -2,54 +2,41 @@ package io.driftwood.client.collections;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.driftwood.client.BadArgumentException;
-import io.driftwood.client.DamagedException;
 import io.driftwood.client.Draft;
-import io.driftwood.client.FreedException;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.LostException;
-import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
-import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
-import io.driftwood.client.typed.Fetch;
-import io.driftwood.client.typed.Floats;
 import io.driftwood.client.typed.Immutable;
-import io.driftwood.client.typed.Lookalikes;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.client.typed.StoredRecord;
+import io.driftwood.client.typed.StoredObject;
 import io.driftwood.client.typed.StoredRecords;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
-import io.driftwood.wire.Limit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A map's secondary indexes. Each is a {@link BTree} whose values are the map's own objects, and has a number that is never
- * used again. The map's header has, after its own tree and declaration, a reference and a declaration for each.
+ * used again. The map's header has, after its own tree and declaration, a reference and a declaration for each. This is what one
+ * program knows of them, and {@link IndexUpkeep} builds and drops them.
  *
  * <ul>
  *   <li>B5. A leaf's tag has a bit for each index that its entries are in. A writer keeps exactly those, and validates
@@ -58,11 +45,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>B7. An index is dropped a leaf at a time too, and kept up until the last. A reader that meets such a leaf fails.
  *       The first leaf goes first, and so says that a drop has begun.
  *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
- *   <li>B11. A value's keys follow from its stored fields alone: see {@link IndexKeys}.
- *   <li>B12. A program makes sure that an index lacks no entry: see {@link IndexCheck}.
+ *   <li>B11. A value's keys follow from its stored bytes and the index's declaration alone: see {@link IndexKeys}.
  * </ul>
  */
-final class Indexes<V> implements AutoCloseable {
+final class Indexes implements AutoCloseable {
     /** B7: the tag of an index's leaf. */
     static final long DROPPED = 1;
 
@@ -76,53 +62,59 @@ final class Indexes<V> implements AutoCloseable {
     private final Scope kept;
     private final Ref header;
     private final BTree map;
-    private final Class<V> type;
+    private final Class<?> type;
     private final String typeName;
     private final StoredRecords records;
-    private final Set<String> widened;
-    private final Lookalikes lookalikes;
-    private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
-
-    /** The keys of each that is declared, for as long as the heap does not have it. */
-    private final List<IndexKeys<V>> unbuilt;
+    private final Map<String, Index<?, ?>> declared = new LinkedHashMap<>();
 
     /** By number. */
-    private final List<Stored<V>> stored = new CopyOnWriteArrayList<>();
+    private final List<Stored> stored = new CopyOnWriteArrayList<>();
 
     private volatile long readyBits;
     private volatile long droppedBits;
 
-    private final Map<Long, CheckProgress> checks;
-
     /**
      * @param merger null if it had been dropped when this program first heard of it
      * @param keys null if this program can't work them out
-     * @param isOfEarlierRelease whether it was begun without the tag {@link #BUILDING}, so that no build can finish it
      */
-    private record Stored<V>(
+    record Stored(
             long bit,
-            String name,
+            IndexDeclaration declaration,
             @Nullable Merger merger,
-            @Nullable IndexKeys<V> keys,
-            boolean isOfEarlierRelease) {
+            @Nullable IndexKeys keys) {
         /** Of the header. */
         int field() {
             return 1 + Long.numberOfTrailingZeros(bit);
         }
+
+        Merger requireMerger() {
+            return Objects.requireNonNull(merger);
+        }
+
+        BTree tree() {
+            return requireMerger().tree;
+        }
+
+        IndexKeys requireKeys() {
+            if (keys != null) return keys;
+            throw new DeclarationException("the map has the index '" + declaration + "', "
+                    + (declaration.isLegacy()
+                            ? "whose keys came from a function. Open the map with an accessor or a path that has its"
+                                    + " name and gives the same keys, or drop the index"
+                            : "which is of a later release. Upgrade this program"));
+        }
+
+        /** Throws unless a program's index is this one. */
+        IndexKeys keysFor(Index<?, ?> index) {
+            requireKeys().checkIs(index);
+            return requireKeys();
+        }
     }
 
     /** An index that this program can keep up. */
-    record Kept<V>(IndexKeys<V> keys, Merger merger) {}
+    record Kept(IndexKeys keys, Merger merger) {}
 
-    Indexes(
-            Schema schema,
-            Scope kept,
-            Ref header,
-            Merger map,
-            Class<V> type,
-            List<Index<V, ?>> indexes,
-            Map<Long, CheckProgress> checks) {
-        this.checks = checks;
+    <V> Indexes(Schema schema, Scope kept, Ref header, Merger map, Class<V> type, List<Index<V, ?>> indexes) {
         this.schema = schema;
         this.kept = kept;
         this.header = header;
@@ -130,17 +122,12 @@ final class Indexes<V> implements AutoCloseable {
         this.type = type;
         typeName = Declaration.nameOf(type);
         records = new StoredRecords(schema);
-        widened = Floats.widenedIn(schema, type);
-        lookalikes = new Lookalikes(schema, type);
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
                     + " or a change to a value's field would leave them out of date");
         for (Index<V, ?> index : indexes)
             if (declared.put(index.name, index) != null)
                 throw new DeclarationException("two indexes are both called " + index);
-        unbuilt = indexes.stream()
-                .map(index -> IndexKeys.unbuilt(widened, lookalikes, index, type))
-                .toList();
     }
 
     private static boolean isImmutable(Class<?> type) {
@@ -148,83 +135,20 @@ final class Indexes<V> implements AutoCloseable {
         return type.isAnnotationPresent(Immutable.class);
     }
 
-    /** Refuses a declared index that is shown not to be the heap's, and builds those that are missing. */
-    void prepare(TypedScope scope) {
-        Set<Long> seen = new HashSet<>();
-        boolean couldRead = check(scope, seen);
-        buildMissing(scope);
-        if (couldRead) check(scope, seen);
+    List<Index<?, ?>> declared() {
+        return List.copyOf(declared.values());
     }
 
-    /** What it can't read is left to a search. It passes over those that it has seen ready, by their bits. */
-    private boolean check(TypedScope scope, Set<Long> seen) {
-        for (String name : declared.keySet()) {
-            Stored<V> index = named(name);
-            if (index == null || index.merger == null || index.keys == null) continue;
-            BTree tree = index.merger.tree;
-            boolean isReady = isReady(index);
-            if (progressOf(tree).isDone() || (isReady && !seen.add(index.bit))) continue;
-            IndexCheck check = new IndexCheck(records, map, tree, index.bit, index.keys, new Source(scope)::deadline);
-            try {
-                new RoundingMarks(schema.heap(), header, index.field(), index.keys)
-                        .checkAtOpen(scope, check, progressOf(tree), isReady);
-            } catch (FreedException | DamagedException toldToASearch) {
-                // The map must open, if only for the index to be dropped.
-            } catch (RefusedException outage) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private CheckProgress progressOf(BTree index) {
-        return checks.computeIfAbsent(index.root.id(), id -> new CheckProgress());
-    }
-
-    /** Builds those that are declared and not ready, or finishes what another program began. */
-    private void buildMissing(TypedScope scope) {
-        List<Index<V, ?>> wanted =
-                declared.values().stream().filter(index -> index.isBuiltAtOpen).toList();
-        List<Stored<V>> halfDropped = wanted.stream()
-                .flatMap(index -> Stream.ofNullable(named(index.name)))
-                .filter(found -> (found.isOfEarlierRelease && !isReady(found)) || isBeingDropped(scope, found))
-                .toList();
-        if (halfDropped.isEmpty() && wanted.stream().allMatch(index -> isReady(named(index.name)))) return;
-        // Before any step, since only then can it say that nothing has happened.
-        long missing =
-                wanted.stream().filter(index -> named(index.name) == null).count();
-        if (stored.size() + missing + halfDropped.size() > Limit.MAP_INDEXES.max())
-            throw new BadArgumentException(Limit.MAP_INDEXES.reached());
-        Parts.inSteps("the build of the map's indexes", () -> {
-            // By their numbers, since another program may finish these too, and build their successors.
-            halfDropped.forEach(this::drop);
-            BuildTurn.take(
-                    schema.heap(),
-                    header,
-                    now -> {
-                        learn(now);
-                        return !wanted.stream().allMatch(index -> isReady(named(index.name)));
-                    },
-                    () -> {
-                        for (Index<V, ?> index : wanted) if (!isReady(named(index.name))) build(index);
-                    });
+    /** By the heap's declarations, so a path may name a component that only a newer program has. */
+    void checkTypes(Context caller, Index<?, ?> index) {
+        withNews(caller, () -> {
+            IndexKeys.checkTypes(index, records.specimen(typeName));
             return true;
         });
     }
 
-    private boolean isBeingDropped(TypedScope scope, Stored<V> index) {
-        if (index.merger == null) return false;
-        try {
-            return map.await(index.merger.tree.read(new Source(scope), Keys.FIRST, null))
-                            .tag()
-                    == DROPPED;
-        } catch (LostException | DamagedException toldToTheCallsThatNeedThatLeaf) {
-            return false;
-        }
-    }
-
     /** B7. A drop may not reach all the leaves of a damaged index, so after a loss only the header can tell. A transaction validates that. */
-    private boolean hasLeftHeader(Context caller, Stored<V> index) {
+    private boolean hasLeftHeader(Context caller, Stored index) {
         if (!schema.heap().hasHadLoss()) return false;
         Ref root = caller instanceof TypedTransaction tx
                 ? tx.raw().getRef(tx.raw().keep(header), index.field())
@@ -232,11 +156,7 @@ final class Indexes<V> implements AutoCloseable {
         return root == null;
     }
 
-    private void reload() {
-        reload(null);
-    }
-
-    private void reload(@Nullable Context caller) {
+    void reload(@Nullable Context caller) {
         map.await(reloadAsync(caller));
     }
 
@@ -258,28 +178,48 @@ final class Indexes<V> implements AutoCloseable {
         readyBits |= header.getLong(READY);
     }
 
-    private Stored<V> learn(int number, @Nullable Ref root, View header) {
-        IndexDeclaration heaps = IndexDeclaration.in(header, number + 1);
-        if (root == null) return new Stored<>(1L << number, heaps.name(), null, null, false);
-        IndexKeys<V> keys = IndexKeys.of(widened, lookalikes, heaps, declared.get(heaps.name()), type);
+    private Stored learn(int number, @Nullable Ref root, View header) {
+        IndexDeclaration heaps = IndexDeclaration.parse(header.getString(number + 1));
+        if (root == null) return new Stored(1L << number, heaps, null, null);
         Merger merger = new Merger(new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS));
-        return new Stored<>(1L << number, heaps.name(), merger, keys, heaps.isOfEarlierRelease());
+        return new Stored(1L << number, heaps, merger, IndexKeys.of(heaps, declared.get(heaps.name())));
     }
 
-    private static String declarationOf(Index<?, ?> index) {
-        return index.name + " by " + index.codec.declaration();
+    int numbersUsed() {
+        return stored.size();
     }
 
-    private @Nullable Stored<V> named(String name) {
-        for (Stored<V> each : stored) if (each.name.equals(name) && !isDropped(each)) return each;
-        return null;
+    /** There are several only while one is being replaced. The latest comes last. */
+    List<Stored> named(String name) {
+        List<Stored> all = new ArrayList<>(1);
+        for (Stored each : stored) if (each.declaration.name().equals(name) && !isDropped(each)) all.add(each);
+        return all;
     }
 
-    private boolean isDropped(Stored<V> index) {
+    @Nullable
+    Stored latest(String name) {
+        List<Stored> all = named(name);
+        return all.isEmpty() ? null : all.get(all.size() - 1);
+    }
+
+    private @Nullable Stored latestReady(String name) {
+        Stored found = null;
+        for (Stored each : named(name)) if (isReady(each)) found = each;
+        return found;
+    }
+
+    /** A loss can undo half of a write, and no search would notice an entry that it lacks. Converted data does not date its objects. */
+    boolean mayLackEntries(Stored index) {
+        return index.declaration.isConverted()
+                ? schema.heap().hasHadLoss()
+                : schema.heap().isFromBeforeALoss(index.tree().root);
+    }
+
+    private boolean isDropped(Stored index) {
         return (droppedBits & index.bit) != 0;
     }
 
-    private boolean isReady(@Nullable Stored<V> index) {
+    boolean isReady(@Nullable Stored index) {
         return index != null && (readyBits & index.bit) != 0;
     }
 
@@ -293,25 +233,33 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** The one to search. */
-    Kept<V> ready(Context caller, Index<V, ?> index) {
-        Index<V, ?> opened = declared.get(index.name);
-        if (opened == null || !declarationOf(opened).equals(declarationOf(index)) || opened.isOfAnotherComponent(index))
-            throw new DeclarationException("the map was not opened with the index " + declarationOf(index));
-        Stored<V> known = named(index.name);
-        if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf)
-            reload(caller);
-        Stored<V> found = named(index.name);
-        for (; found != null && hasLeftHeader(caller, found); found = named(index.name)) reload(caller);
-        if (found == null || found.merger == null || found.keys == null || !isReady(found))
+    Kept ready(Context caller, Index<?, ?> index) {
+        Stored found = latestReady(index.name);
+        if (found == null || found.keys == null || found.tree().hasDroppedLeaf || mayLackEntries(found)) reload(caller);
+        for (found = latestReady(index.name);
+                found != null && hasLeftHeader(caller, found);
+                found = latestReady(index.name)) reload(caller);
+        if (found == null)
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
-        IndexCheck check =
-                new IndexCheck(records, map, found.merger.tree, found.bit, found.keys, new Source(caller)::deadline);
-        new RoundingMarks(schema.heap(), header, found.field(), found.keys).check(caller, check);
-        // It may have been empty, out of reach or not there when the map was opened.
-        check.beforeSearch(progressOf(found.merger.tree));
-        if (progressOf(found.merger.tree).lacksLookalikes || found.keys.checkOfOwnMixture.lacksLookalikes)
-            throw found.keys.dependOnLookalikes();
-        return new Kept<>(found.keys, found.merger);
+        IndexKeys keys = found.keysFor(index);
+        if (mayLackEntries(found)) throw keys.damage();
+        return new Kept(keys, found.requireMerger());
+    }
+
+    void checkHasKey(Source source, IndexKeys index, View value, byte[] treeKey) {
+        byte[] inMap = Index.keyInMap(treeKey);
+        if (!withNews(source.context(), () -> index.of(map.await(records.of(value, source::read)), inMap))
+                .contains(treeKey)) throw index.mismatch();
+    }
+
+    /** @param undeclared see {@link #countUndeclared} */
+    NavigableSet<byte[]> keysToBuild(Source source, IndexKeys index, View view, byte[] inMap, int undeclared) {
+        return withNews(source.context(), () -> {
+            StoredObject value = map.await(records.of(view, source::read));
+            NavigableSet<byte[]> keys = index.toAdd(value, inMap);
+            checkSize(Map.of(index.heaps().name(), keys), value, inMap, undeclared);
+            return keys;
+        });
     }
 
     /** Whether the map was opened as one record, and this value is known to be of another. */
@@ -338,10 +286,15 @@ final class Indexes<V> implements AutoCloseable {
                 : first);
     }
 
+    private <T> T withNews(Context caller, Supplier<T> step) {
+        Pace blocking = new Pace(schema.heap(), true);
+        return blocking.result(withNews(blocking, caller, () -> completedFuture(step.get())));
+    }
+
     /** A value as it is stored, or as it will be. With neither it gives null. */
-    CompletableFuture<@Nullable StoredRecord> stored(Source source, @Nullable View object, @Nullable Draft draft) {
-        if (object != null) return records.of(object, source::read).<@Nullable StoredRecord>thenApply(same -> same);
-        if (draft != null) return records.of(draft, source::read).<@Nullable StoredRecord>thenApply(same -> same);
+    CompletableFuture<@Nullable StoredObject> stored(Source source, @Nullable View object, @Nullable Draft draft) {
+        if (object != null) return records.of(object, source::read).<@Nullable StoredObject>thenApply(same -> same);
+        if (draft != null) return records.of(draft, source::read).<@Nullable StoredObject>thenApply(same -> same);
         return completedFuture(null);
     }
 
@@ -365,53 +318,34 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** B5: those that a write to a leaf with this tag has to keep. It must have {@link #learnOf learnt of} them. */
-    List<Kept<V>> of(long tag) {
-        List<Kept<V>> all = new ArrayList<>(0);
-        for (Stored<V> each : stored) {
+    List<Kept> of(long tag) {
+        List<Kept> all = new ArrayList<>(0);
+        for (Stored each : stored) {
             if ((tag & each.bit) == 0 || each.merger == null || isDropped(each)) continue;
-            if (each.keys == null)
-                throw new DeclarationException("the map has an index called " + each.name
-                        + ". To write to it, open it with that index, or drop the index");
-            all.add(new Kept<>(each.keys, each.merger));
+            all.add(new Kept(each.requireKeys(), each.merger));
         }
         return all;
     }
 
-    /** What has to be in the header before an entry of a leaf with this tag gets the value. */
-    CompletableFuture<?> markRounding(
-            Pace pace, TypedTransaction tx, byte[] inMap, long tag, @Nullable StoredRecord value) {
-        List<CompletableFuture<Void>> marks = new ArrayList<>(0);
-        for (Stored<V> each : stored)
-            if ((tag & each.bit) != 0 && each.keys != null && !isDropped(each))
-                marks.add(new RoundingMarks(schema.heap(), header, each.field(), each.keys)
-                        .markFor(pace, tx, value, inMap));
-        return Parts.all(marks.stream());
-    }
-
-    /** Begins to look up the keys that must change for an entry to go from one value to another.
-     *
-     * @param sought the old value's keys, in those indexes in which they had to be {@link KeySeeker sought}
-     */
+    /** Begins to look up the keys that must change for an entry to go from one value to another. */
     List<IndexEdit> plan(
-            TypedTransaction tx,
-            byte[] inMap,
-            Lookup found,
-            @Nullable StoredRecord old,
-            @Nullable StoredRecord next,
-            Map<Merger, NavigableSet<byte[]>> sought) {
-        List<Kept<V>> indexes = of(found.tag());
-        Map<IndexKeys<V>, NavigableSet<byte[]>> added = new LinkedHashMap<>();
-        for (Kept<V> each : indexes) added.put(each.keys, each.keys.toAdd(next, inMap));
-        checkSize(added, next, inMap, 0);
+            TypedTransaction tx, byte[] inMap, Lookup found, @Nullable StoredObject old, @Nullable StoredObject next) {
+        List<Kept> indexes = of(found.tag());
+        List<NavigableSet<byte[]>> added =
+                indexes.stream().map(each -> each.keys.toWrite(next, inMap)).toList();
+        Map<String, NavigableSet<byte[]>> byName = new HashMap<>();
+        for (int i = 0; i < indexes.size(); i++)
+            byName.put(indexes.get(i).keys.heaps().name(), added.get(i));
+        if (next != null) checkSize(byName, next, inMap, 0);
         // Only an earlier release let a mutable value in, and it may have changed since.
-        boolean mayBeMissing = old != null && !old.isImmutable();
+        boolean mayBeMissing = old != null && !old.isImmutable;
         Predicate<@Nullable Ref> isOld = value -> mayBeMissing || Objects.equals(value, found.value());
         List<IndexEdit> edits = new ArrayList<>();
-        for (Kept<V> each : indexes) {
+        for (int i = 0; i < indexes.size(); i++) {
+            Kept each = indexes.get(i);
             TreeChanges changes = TreeChanges.of(each.merger, tx);
-            NavigableSet<byte[]> before = sought.get(each.merger);
-            if (before == null) before = each.keys.toRemove(old, inMap);
-            NavigableSet<byte[]> after = Objects.requireNonNull(added.get(each.keys));
+            NavigableSet<byte[]> before = each.keys.of(old, inMap);
+            NavigableSet<byte[]> after = added.get(i);
             NavigableSet<byte[]> both = new TreeSet<>(before);
             both.addAll(after);
             for (byte[] key : both)
@@ -427,28 +361,25 @@ final class Indexes<V> implements AutoCloseable {
         return edits;
     }
 
-    /** B8. It counts some keys that are known already, and those that it can work out. */
-    private void checkSize(
-            Map<IndexKeys<V>, NavigableSet<byte[]>> known, @Nullable StoredRecord value, byte[] inMap, int undeclared) {
-        if (value == null) return;
+    /** B8. It counts the keys that are known already, by their index's name, and those that it can work out. An index and its successor count once. */
+    private void checkSize(Map<String, NavigableSet<byte[]>> known, StoredObject value, byte[] inMap, int undeclared) {
         List<byte[]> keys = new ArrayList<>();
         known.values().forEach(keys::addAll);
-        for (IndexKeys<V> index : countable()) if (!known.containsKey(index)) keys.addAll(index.toCount(value, inMap));
+        for (Stored each : stored)
+            if (each.keys != null && !known.containsKey(each.declaration.name()) && isLatest(each))
+                keys.addAll(each.keys.toCount(value, inMap));
         IndexLimits.check(keys, undeclared);
     }
 
-    private List<IndexKeys<V>> countable() {
-        List<IndexKeys<V>> all = new ArrayList<>();
-        for (IndexKeys<V> index : unbuilt) if (named(index.heaps.name()) == null) all.add(index);
-        for (Stored<V> each : stored) if (each.keys != null && !isDropped(each)) all.add(each.keys);
-        return all;
+    private boolean isLatest(Stored index) {
+        return latest(index.declaration.name()) == index;
     }
 
-    /** How many of the indexes that a leaf with this tag is in have not been declared. */
-    private int countUndeclared(Context caller, long tag) {
+    /** How many of the indexes that a leaf with this tag is in have keys that this program can't work out. */
+    int countUndeclared(Context caller, long tag) {
         if (hasUnknownBit(tag)) reload(caller);
         return (int) stored.stream()
-                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && each.keys == null)
+                .filter(each -> (tag & each.bit) != 0 && each.keys == null && isLatest(each))
                 .count();
     }
 
@@ -460,107 +391,8 @@ final class Indexes<V> implements AutoCloseable {
                         edits.removeIf(edit -> edit.found().join().tag() == DROPPED) ? reloadAsync(tx) : Pace.DONE);
     }
 
-    private boolean build(Index<V, ?> index) {
-        boolean isOwn;
-        try (TypedScope scope = schema.scope()) {
-            isOwn = scope.transact(tx -> register(tx.raw(), index));
-        }
-        reload();
-        Stored<V> target = named(index.name);
-        if (target == null || target.merger == null || target.keys == null) return false;
-        IndexKeys<V> keys = target.keys;
-        RoundingMarks marks = new RoundingMarks(schema.heap(), header, target.field(), keys);
-        ReadPath valuePath = Fetch.<V>alone().path(type);
-        new IndexBuild(
-                        map,
-                        valuePath,
-                        target.merger,
-                        target.bit,
-                        (source, leaf) -> entriesOf(keys, marks, source, leaf, valuePath))
-                .run();
-        inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
-        if (isOwn) progressOf(target.merger.tree).reach(Keys.END);
-        reload();
-        return true;
-    }
-
-    /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */
-    private List<TreeNode.Entry> entriesOf(
-            IndexKeys<V> index, RoundingMarks marks, Source source, TreeNode leaf, ReadPath valuePath) {
-        int undeclared = countUndeclared(source.context(), leaf.tag());
-        Pace pace = new Pace(schema.heap(), true);
-        List<TreeNode.Entry> entries = new ArrayList<>(leaf.size());
-        for (int i = 0; i < leaf.size(); i++) {
-            View came = leaf.page().came(i);
-            View view = came != null ? came : map.await(source.value(leaf.page(), i, valuePath));
-            byte[] inMap = leaf.key(i);
-            NavigableSet<byte[]> keys = pace.result(withNews(pace, source.context(), () -> {
-                StoredRecord value = pace.result(records.of(view, source::read));
-                NavigableSet<byte[]> own = index.toAdd(value, inMap);
-                checkSize(Map.of(index, own), value, inMap, undeclared);
-                // No program adds its mixture until the index is ready.
-                Set<String> needed = index.marksFor(value, inMap, List.of());
-                if (!needed.isEmpty()) marks.markNow(schema, needed);
-                return completedFuture(own);
-            }));
-            for (byte[] key : keys) entries.add(new TreeNode.Entry(key, view.ref()));
-        }
-        return entries;
-    }
-
-    /** Returns false if another program has done so. */
-    private boolean register(Transaction tx, Index<V, ?> index) {
-        View now = tx.read(header);
-        learn(now);
-        if (named(index.name) != null) return false;
-        int field = now.refCount();
-        if (field > Limit.MAP_INDEXES.max()) throw new BadArgumentException(Limit.MAP_INDEXES.reached());
-        BuildTurn.makeRoomForIndex(tx, now);
-        tx.setRef(
-                header,
-                field,
-                tx.create(
-                        Place.anywhere(), TreeNode.draft(Parts.INDEX_NODE, BUILDING, Keys.FIRST, List.of(), Keys.END)));
-        tx.setBytes(header, field, IndexDeclaration.of(index, type).toBytes());
-        return true;
-    }
-
-    boolean drop(String name) {
-        reload();
-        Stored<V> target = named(name);
-        return target != null && Parts.inSteps("the drop of index " + name, () -> drop(target));
-    }
-
-    private boolean drop(Stored<V> target) {
-        if (target.merger == null) return false;
-        // Emptied, since a program that has the index open would otherwise keep these values alive.
-        try {
-            empty(target.merger.tree);
-        } catch (LostException | DamagedException e) {
-            // To drop it is the only way to mend it. Its other leaves go once no program has it open.
-        }
-        inTransaction(tx -> tx.setRef(header, target.field(), null));
-        reload();
-        return true;
-    }
-
-    private static void empty(BTree tree) {
-        Leaves.changeEach(
-                tree,
-                (tx, leaf) -> tx.raw()
-                        .setFields(
-                                leaf.ref(),
-                                TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high())));
-    }
-
-    private void inTransaction(Consumer<Transaction> body) {
-        try (TypedScope scope = schema.scope()) {
-            scope.update(tx -> body.accept(tx.raw()));
-        }
-    }
-
     @Override
     public void close() {
-        for (Stored<V> each : stored) if (each.merger != null) each.merger.tree.close();
+        for (Stored each : stored) if (each.merger != null) each.merger.tree.close();
     }
 }

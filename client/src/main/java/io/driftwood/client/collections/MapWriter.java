@@ -18,7 +18,7 @@ import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
-import io.driftwood.client.typed.StoredRecord;
+import io.driftwood.client.typed.StoredObject;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
@@ -49,10 +49,10 @@ final class MapWriter<V> {
 
     private final BTree tree;
     private final Merger merger;
-    private final Indexes<V> indexes;
+    private final Indexes indexes;
     private final Class<V> type;
 
-    MapWriter(Merger merger, Indexes<V> indexes, Class<V> type) {
+    MapWriter(Merger merger, Indexes indexes, Class<V> type) {
         this.tree = merger.tree;
         this.merger = merger;
         this.indexes = indexes;
@@ -233,12 +233,12 @@ final class MapWriter<V> {
             View object = given == null ? null : scope.raw().read(given.ref());
             // What a record inherits has the old value's keys, so those are among these.
             Draft draft = record == null ? null : tree.schema.encode(record);
-            StoredRecord old = pace.<@Nullable StoredRecord>result(indexes.stored(source, found.view(), null));
-            StoredRecord next = pace.<@Nullable StoredRecord>result(indexes.stored(source, object, draft));
+            StoredObject old = pace.<@Nullable StoredObject>result(indexes.stored(source, found.view(), null));
+            StoredObject next = pace.<@Nullable StoredObject>result(indexes.stored(source, object, draft));
             tree.await(indexes.learnOf(scope, found.tag()));
             Map<Merger, NavigableSet<byte[]>> keys = new LinkedHashMap<>();
-            for (Indexes.Kept<V> each : indexes.of(found.tag())) {
-                NavigableSet<byte[]> both = each.keys().toRemove(old, key);
+            for (Indexes.Kept each : indexes.of(found.tag())) {
+                NavigableSet<byte[]> both = each.keys().of(old, key);
                 both.addAll(each.keys().toAdd(next, key));
                 keys.put(each.merger(), both);
             }

@@ -5,14 +5,8 @@ import io.driftwood.client.Scope;
 
 /** All of an open map that holds handles, and so is made again after a rejoin. */
 record OpenedMap<V>(
-        Scope kept,
-        Ref header,
-        BTree tree,
-        Merger merger,
-        Indexes<V> indexes,
-        MapReader<V> reader,
-        MapWriter<V> writer) {
-    OpenedMap(Scope kept, Ref header, Merger merger, Indexes<V> indexes, Class<V> type) {
+        Scope kept, Ref header, BTree tree, Merger merger, Indexes indexes, MapReader<V> reader, MapWriter<V> writer) {
+    OpenedMap(Scope kept, Ref header, Merger merger, Indexes indexes, Class<V> type) {
         this(
                 kept,
                 header,

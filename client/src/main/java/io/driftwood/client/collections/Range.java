@@ -96,14 +96,14 @@ public final class Range<K> {
     }
 
     Scan.Bounds bounds() {
-        return bounds(same -> same, same -> same);
+        return bounds(same -> same);
     }
 
     /** For a tree whose keys are of another type. */
-    Scan.Bounds bounds(UnaryOperator<Bound> toLow, UnaryOperator<Bound> toHigh) {
+    Scan.Bounds bounds(UnaryOperator<Bound> convert) {
         return new Scan.Bounds(
-                low == null ? Keys.FIRST : toLow.apply(low).inTree(),
-                high == null ? Keys.END : toHigh.apply(high).inTree(),
+                low == null ? Keys.FIRST : convert.apply(low).inTree(),
+                high == null ? Keys.END : convert.apply(high).inTree(),
                 isDescending);
     }
 }

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +46,7 @@ final class Scan implements AutoCloseable {
     private byte[] next;
 
     private byte[] unasked;
+    private Bounds rest;
 
     /** From the first key, up to but not including the second. */
     record Bounds(byte[] from, byte[] to, boolean isDescending) {
@@ -63,8 +62,6 @@ final class Scan implements AutoCloseable {
 
     /** @param value gives null if the key has gone since its leaf was read */
     record Asked(Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
-
-    private record Questioned(Asked asked, CompletableFuture<Boolean> answer) {}
 
     private record Pending(Source source, CompletableFuture<TreeNode> leaf) {}
 
@@ -85,6 +82,7 @@ final class Scan implements AutoCloseable {
         this.ownChanges = ownChanges;
         next = bounds.isDescending ? Keys.before(bounds.to) : bounds.from;
         unasked = next;
+        rest = bounds;
     }
 
     /** @param decode may read too */
@@ -105,30 +103,8 @@ final class Scan implements AutoCloseable {
         });
     }
 
-    /** The same, with a question about each value, which is asked for all of a leaf at once. */
-    <R> Stream<R> stream(
-            Function<Item, CompletableFuture<Boolean>> question, BiFunction<Item, Boolean, @Nullable R> decode) {
-        return Batches.stream(() -> nextLeaf(question), each -> {
-            Item item = await(each.asked);
-            return item == null ? null : decode.apply(item, tree.await(each.answer));
-        });
-    }
-
-    private @Nullable List<Questioned> nextLeaf(Function<Item, CompletableFuture<Boolean>> question) {
-        List<Asked> leaf = nextLeaf();
-        if (leaf == null) return null;
-        List<Questioned> questioned = new ArrayList<>(leaf.size());
-        for (Asked asked : leaf) {
-            CompletableFuture<Boolean> answer = Objects.requireNonNull(asked.value)
-                    .thenCompose(value -> value == null
-                            ? CompletableFuture.completedFuture(false)
-                            : question.apply(new Item(asked.source, asked.key, value)));
-            questioned.add(new Questioned(asked, answer));
-        }
-        return questioned;
-    }
-
-    private @Nullable Item await(Asked asked) {
+    @Nullable
+    Item await(Asked asked) {
         if (asked.value == null) return new Item(asked.source, asked.key, null);
         View value = tree.await(asked.value);
         return value == null ? null : new Item(asked.source, asked.key, value);
@@ -144,12 +120,24 @@ final class Scan implements AutoCloseable {
     /** The next leaf itself, which may have keys that were passed already. */
     @Nullable
     TreeNode nextNode() {
-        return nextNode(this::checkIsWhole);
-    }
-
-    @Nullable
-    TreeNode nextNodeOfAnyTag() {
-        return nextNode(leaf -> {});
+        if (current != null) current.release();
+        while (bounds.contains(next)) {
+            readAhead();
+            Pending pending = reading.remove();
+            current = pending.source;
+            TreeNode leaf = tree.await(pending.leaf);
+            if (leaf.covers(next)) {
+                checkIsWhole(leaf);
+                passed++;
+                next = beyond(leaf.low(), leaf.high());
+                rest = bounds.isDescending
+                        ? new Bounds(bounds.from, leaf.low(), true)
+                        : new Bounds(leaf.high(), bounds.to, false);
+                return leaf;
+            }
+            close();
+        }
+        return null;
     }
 
     private void checkIsWhole(TreeNode leaf) {
@@ -159,22 +147,9 @@ final class Scan implements AutoCloseable {
             throw Damage.found("this index of the map");
     }
 
-    private @Nullable TreeNode nextNode(Consumer<TreeNode> check) {
-        if (current != null) current.release();
-        while (bounds.contains(next)) {
-            readAhead();
-            Pending pending = reading.remove();
-            current = pending.source;
-            TreeNode leaf = tree.await(pending.leaf);
-            if (leaf.covers(next)) {
-                check.accept(leaf);
-                passed++;
-                next = beyond(leaf.low(), leaf.high());
-                return leaf;
-            }
-            close();
-        }
-        return null;
+    /** The keys that it has not passed. */
+    Bounds rest() {
+        return rest;
     }
 
     void readAhead() {

@@ -116,10 +116,6 @@ final class TreeChanges implements Deferred {
                 .thenApply(view -> new Lookup(found.table(), found.tag(), found.entries(), change.value, view));
     }
 
-    boolean hasChanged(byte[] key) {
-        return Objects.requireNonNull(known.get(key)).isChange();
-    }
-
     boolean hasLookedUp(byte[] key) {
         return known.containsKey(key);
     }

@@ -9,7 +9,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +48,6 @@ final class RecordLayout {
     private final AddedFields.Known made;
 
     private final List<Component> originalPlaces;
-    private final IntFunction<StoredForms.Conversion> forms;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
     private final MethodHandle fromComponents;
@@ -67,7 +65,6 @@ final class RecordLayout {
     private RecordLayout(
             Class<?> type, int index, List<String> originalFields, IntFunction<StoredForms.Conversion> forms) {
         this.index = index;
-        this.forms = forms;
         this.type = type;
         shape = RecordShape.of(type);
         isImmutable = type.isAnnotationPresent(Immutable.class);
@@ -101,21 +98,6 @@ final class RecordLayout {
                 rowLength(places, Component::refField),
                 rowLength(places, Component::longField),
                 rowLength(places, Component::bytesField));
-    }
-
-    /** Turns an object's components from their {@link StoredForms stored forms} into this program's, as they are asked for. */
-    List<?> fromStored(List<?> components) {
-        return new AbstractList<@Nullable Object>() {
-            @Override
-            public @Nullable Object get(int position) {
-                return forms.apply(position).fromStored(components.get(position));
-            }
-
-            @Override
-            public int size() {
-                return components.size();
-            }
-        };
     }
 
     /** See {@link Schema#isFlat}. */

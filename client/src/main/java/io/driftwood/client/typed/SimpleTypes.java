@@ -88,6 +88,11 @@ final class SimpleTypes {
         return true;
     }
 
+    /** For two declarations that hold no others. */
+    static boolean differOnlyInWidth(String one, String other) {
+        return isWider(one, other) || isWider(other, one);
+    }
+
     /** Whether the second declaration has a float where the first has a double. */
     static boolean rounds(String stored, String read) {
         List<String> before = wordsOf(stored);

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** For collections: reads objects by the heap's declarations, which may have types and components that this program lacks. */
@@ -23,8 +24,8 @@ public final class StoredRecords {
     private volatile Lines lines;
 
     /** One reading of the registry. */
-    private static final class Lines {
-        final List<TypeRegistry.Entry> entries;
+    static final class Lines {
+        private final List<TypeRegistry.Entry> entries;
         private final Map<Integer, List<Component>> byLine = new ConcurrentHashMap<>();
         private final Map<String, List<Component>> byName = new ConcurrentHashMap<>();
 
@@ -52,6 +53,15 @@ public final class StoredRecords {
                     same -> IntStream.of(TypeLines.linesOf(entries, record))
                             .mapToObj(this::at)
                             .reduce(List.of(), (one, other) -> one.size() > other.size() ? one : other));
+        }
+
+        /** A sealed interface's has the components of all its records. */
+        StoredRecord specimen(String type) {
+            List<Component> all = Stream.concat(Stream.of(type), new Spelling(entries).recordsOf(type).stream())
+                    .distinct()
+                    .flatMap(record -> named(record).stream())
+                    .toList();
+            return new StoredRecord(type, all, null, this);
         }
 
         /** It only ever grows. */
@@ -85,17 +95,22 @@ public final class StoredRecords {
         return lines.nameOf(type);
     }
 
+    /** A value of a record or a sealed interface that has only types, and one element in each collection. Following a path through it checks that. */
+    public StoredRecord specimen(String type) {
+        return lines.specimen(type);
+    }
+
     /** @param read is asked for the lists of handles that did not come with it */
-    public CompletableFuture<StoredRecord> of(View object, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+    public CompletableFuture<StoredObject> of(View object, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         return schema.withTypes(completedFuture(object)).thenCompose(same -> of(StoredFields.of(object), read));
     }
 
     /** The object that a draft will become. */
-    public CompletableFuture<StoredRecord> of(Draft draft, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
+    public CompletableFuture<StoredObject> of(Draft draft, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         return of(StoredFields.of(draft.rows()), read);
     }
 
-    private CompletableFuture<StoredRecord> of(
+    private CompletableFuture<StoredObject> of(
             StoredFields fields, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         Lines known = lines;
         String name = known.nameOf(fields.type());
@@ -108,7 +123,9 @@ public final class StoredRecords {
             if (each.refField() != Component.NONE && Kind.of(each.type()).takesList())
                 lists.put(each.refField(), fields.list(each.refField(), read));
         return CompletableFuture.allOf(lists.values().toArray(CompletableFuture[]::new))
-                .thenApply(all -> new StoredRecord(
-                        name, fields.isImmutable(), components, fields.asPlain(components, lists), own, known::named));
+                .thenApply(all -> new StoredObject(
+                        new StoredRecord(name, components, fields.asPlain(components, lists), known),
+                        fields.isImmutable(),
+                        own));
     }
 }

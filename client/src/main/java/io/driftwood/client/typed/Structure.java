@@ -59,11 +59,6 @@ sealed interface Structure {
         return true;
     }
 
-    /** Whether it has a set or a map of which this program sees fewer elements than are stored. */
-    default boolean hasLookalikes(@Nullable Object stored) {
-        return false;
-    }
-
     /** Only for a stored value that {@link #hasMore}. */
     Object mergeWithMore(Object stored, Object written);
 
@@ -164,14 +159,6 @@ sealed interface Structure {
             return unknownIn(components).stream().anyMatch(added -> added != null || nulls == Nulls.COUNT);
         }
 
-        @Override
-        public boolean hasLookalikes(@Nullable Object stored) {
-            return stored instanceof List<?> components
-                    && !(stored instanceof OtherRecord)
-                    && RecordShape.of(type).members.stream()
-                            .anyMatch(member -> member.type().structure().hasLookalikes(member.plainIn(components)));
-        }
-
         private List<?> unknownIn(List<?> components) {
             int known = RecordShape.of(type).declarations.size();
             return components.subList(Math.min(known, components.size()), components.size());
@@ -225,13 +212,6 @@ sealed interface Structure {
         Components componentsOf(List<?> pair) {
             Class<?> type = records.get((String) pair.get(0));
             return type == null ? null : new Components(type);
-        }
-
-        @Override
-        public boolean hasLookalikes(@Nullable Object stored) {
-            if (!(stored instanceof List<?> pair)) return false;
-            Components components = componentsOf(pair);
-            return components != null && components.hasLookalikes(pair.get(1));
         }
 
         @Override
@@ -291,15 +271,6 @@ sealed interface Structure {
             Collection<Object> looks = isList ? new ArrayList<>() : new HashSet<>();
             for (List<?> entry : entriesOf(plain)) looks.add(lookOfEntry(entry, sight));
             return looks;
-        }
-
-        @Override
-        public boolean hasLookalikes(@Nullable Object stored) {
-            if (!(stored instanceof List<?> all) || !hasMore(all, Nulls.COUNT)) return false;
-            if (IntStream.range(0, all.size()).anyMatch(i -> at(i).hasLookalikes(all.get(i)))) return true;
-            Collection<@Nullable Object> seen = new HashSet<>();
-            return !isList
-                    && !entriesOf(all).stream().allMatch(entry -> seen.add(keys.lookOrNull(entry.get(0), Sight.KNOWN)));
         }
 
         private Object lookOfEntry(List<?> entry, Sight sight) {

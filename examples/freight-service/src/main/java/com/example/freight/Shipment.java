@@ -8,7 +8,6 @@ import io.driftwood.client.typed.Immutable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * A booking that has been accepted. A map with an index has immutable values, so a change makes a new one, and the old one is
@@ -26,7 +25,7 @@ record Shipment(
         @JsonIgnore Handle<Event> latest) {
 
     static final Field<Shipment, Handle<Event>> LATEST = Field.of(Shipment::latest);
-    static final Index<Shipment, String> BY_TERMINAL = Index.ofEach("terminal", String.class, Shipment::terminals);
+    static final Index<Shipment, String> BY_TERMINAL = Index.on("terminal", String.class, "legs[].from|legs[].to");
 
     enum Status {
         BOOKED,
@@ -36,13 +35,6 @@ record Shipment(
     }
 
     record Leg(String from, String to) {}
-
-    List<String> terminals() {
-        return legs.stream()
-                .flatMap(leg -> Stream.of(leg.from(), leg.to()))
-                .distinct()
-                .toList();
-    }
 
     Shipment after(Scan scan, Handle<Event> event) {
         return new Shipment(id, booking, legs, price, scan.status(), event);

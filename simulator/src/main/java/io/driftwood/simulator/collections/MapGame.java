@@ -162,9 +162,9 @@ final class MapGame<V extends Record> implements Game {
         }
     }
 
-    /** As a program that has never heard of the first index. */
+    /** As a program that has never heard of the indexes. */
     private void putUnaware(Turn turn, OpenMap<V> known) {
-        OpenMap<V> open = known.byRef(turn.schema, known.byDay().withoutBuilding());
+        OpenMap<V> open = known.byRef(turn.schema);
         try {
             new MapCalls<>(turn, open).put(key(turn.random));
         } finally {

@@ -20,15 +20,12 @@ record OpenMap<V extends Record>(
         Index<V, Long> byDay,
         int deletedCell) {
 
-    /** Opens it by name, and so makes it if there is none. It keeps both indexes up, and builds so many of them. */
+    /** Opens it by name, and so makes it if there is none. It declares so many of the indexes, and keeps both up. */
     static <V extends Record> OpenMap<V> open(Turn turn, MapPlan plan, Form<V> form, int builds) {
         Index<V, Long> byPort = Versions.byPort(form.type());
-        Index<V, Long> byDay =
-                Index.ofEach("day", Long.class, it -> plan.daysOf(form.stamp().apply(it)));
-        List<Index<V, ?>> all =
-                List.of(builds > 0 ? byPort : byPort.withoutBuilding(), builds > 1 ? byDay : byDay.withoutBuilding());
-        Index<V, ?>[] indexes =
-                (Index<V, ?>[]) all.subList(0, plan.days() == 0 ? 0 : 2).toArray(Index<?, ?>[]::new);
+        Index<V, Long> byDay = Index.on("day", Long.class, "legs[].day");
+        Index<V, ?>[] indexes = (Index<V, ?>[])
+                List.of(byPort, byDay).subList(0, plan.days() == 0 ? 0 : builds).toArray(Index<?, ?>[]::new);
         Schema schema = turn.schema;
         HeapMap<Long, V> map = plan.isSorted()
                 ? HeapSortedMap.open(schema, plan.name(), Long.class, form.type(), indexes)
@@ -37,16 +34,15 @@ record OpenMap<V extends Record>(
         OpenMap<V> named = new OpenMap<>(plan, form, map, byPort, byDay, cells);
         if (plan.isByName()) return named;
         try (map) {
-            return named.byRef(schema, indexes);
+            return named.byRef(schema);
         }
     }
 
     /** The same map, opened again, so that its calls go on even if its root is removed. */
-    @SafeVarargs
-    final OpenMap<V> byRef(Schema schema, Index<V, ?>... indexes) {
+    OpenMap<V> byRef(Schema schema) {
         HeapMap<Long, V> again = plan.isSorted()
-                ? HeapSortedMap.open(schema, map.ref(), Long.class, form.type(), indexes)
-                : HeapMap.open(schema, map.ref(), Long.class, form.type(), indexes);
+                ? HeapSortedMap.open(schema, map.ref(), Long.class, form.type())
+                : HeapMap.open(schema, map.ref(), Long.class, form.type());
         return new OpenMap<>(plan, form, again, byPort, byDay, deletedCell);
     }
 

@@ -54,7 +54,7 @@ final class Player {
         this.program = program;
         this.version = version;
         for (MapPlan map : plan.maps()) {
-            Versions.Form<?> form = map.isImmutable() ? version.sailing() : version.cargo();
+            Versions.Form<?> form = map.isImmutable() ? version.sailing().apply(map) : version.cargo();
             games.add(new MapGame<>(map, form, plan.plays()));
         }
         games.add(new ListGame<>(version.cargo(), plan.pageSize()));

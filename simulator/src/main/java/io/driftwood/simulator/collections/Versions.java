@@ -5,6 +5,7 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Immutable;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,15 @@ final class Versions {
     @HeapName("Call")
     record NewCall(long stamp, long seal, @Nullable Handle<Permit> permit) {}
 
-    @Immutable
-    @HeapName("Sailing")
-    record OldSailing(OldCall call, long port) {}
+    record Leg(long day) {}
 
     @Immutable
     @HeapName("Sailing")
-    record NewSailing(NewCall call, long port) {}
+    record OldSailing(OldCall call, long port, List<Leg> legs) {}
+
+    @Immutable
+    @HeapName("Sailing")
+    record NewSailing(NewCall call, long port, List<Leg> legs) {}
 
     @HeapName("Vessel")
     record OldVessel(long booked, OldCall next, Set<OldCall> visited) {}
@@ -72,9 +75,9 @@ final class Versions {
             Function<V, Set<C>> visited) {}
 
     /** All that one version of the program has. */
-    record Version(Form<?> cargo, Form<?> sailing, VesselForm<?, ?> vessel) {
+    record Version(Form<?> cargo, Class<?> sailingType, Function<MapPlan, Form<?>> sailing, VesselForm<?, ?> vessel) {
         Class<?>[] types() {
-            return new Class<?>[] {cargo.type, sailing.type, vessel.type};
+            return new Class<?>[] {cargo.type, sailingType, vessel.type};
         }
     }
 
@@ -85,9 +88,10 @@ final class Versions {
                     OldCargo::stamp,
                     null,
                     Field.of(OldCargo::stamp)),
-            new Form<>(
+            OldSailing.class,
+            plan -> new Form<>(
                     OldSailing.class,
-                    (stamp, _) -> new OldSailing(new OldCall(stamp), MapPlan.portOf(stamp)),
+                    (stamp, _) -> new OldSailing(new OldCall(stamp), MapPlan.portOf(stamp), legsOf(plan, stamp)),
                     it -> it.call.stamp,
                     null,
                     null),
@@ -109,9 +113,10 @@ final class Versions {
                     NewCargo::stamp,
                     it -> new Seal(it.seal, it.permit),
                     Field.of(NewCargo::stamp)),
-            new Form<>(
+            NewSailing.class,
+            plan -> new Form<>(
                     NewSailing.class,
-                    (stamp, seal) -> new NewSailing(newCall(stamp, seal), MapPlan.portOf(stamp)),
+                    (stamp, seal) -> new NewSailing(newCall(stamp, seal), MapPlan.portOf(stamp), legsOf(plan, stamp)),
                     it -> it.call.stamp,
                     it -> sealOf(it.call),
                     null),
@@ -128,12 +133,15 @@ final class Versions {
 
     private Versions() {}
 
-    /** It is on a component, so programs that have not declared it must keep it up too. */
     static <V> Index<V, Long> byPort(Class<V> type) {
         Index<?, Long> index = type == OldSailing.class
                 ? Index.of("port", Long.class, OldSailing::port)
                 : Index.of("port", Long.class, NewSailing::port);
         return (Index<V, Long>) index;
+    }
+
+    private static List<Leg> legsOf(MapPlan plan, long stamp) {
+        return plan.daysOf(stamp).stream().map(Leg::new).toList();
     }
 
     private static NewCall newCall(long stamp, Seal seal) {

@@ -41,7 +41,7 @@ final class IndexChurn {
     }
 
     private HeapMap<Integer, Pallet> newMap() {
-        return session.insist(() -> HeapMap.create(schema, Integer.class, Pallet.class, BY_DOCK.withoutBuilding()));
+        return session.insist(() -> HeapMap.create(schema, Integer.class, Pallet.class));
     }
 
     static void start(RecordingSession session) {

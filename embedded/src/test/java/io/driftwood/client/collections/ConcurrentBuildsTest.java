@@ -1,4 +1,4 @@
-package io.driftwood.embedded;
+package io.driftwood.client.collections;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.driftwood.client.CallListener;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
-import io.driftwood.client.collections.HeapMap;
-import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.embedded.EmbeddedCluster;
+import io.driftwood.embedded.WithDriftwood;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,11 +37,10 @@ class ConcurrentBuildsTest {
             schema.scope().raw().setRoot("crates", map.ref());
             Ref same = requireNonNull(other.scope().getRoot("crates"));
             var begun = new CompletableFuture<Boolean>();
-            CompletableFuture<Void> second =
-                    begun.thenRunAsync(() -> open(Schema.declare(other, Crate.class), same, () -> {}));
+            CompletableFuture<Void> second = begun.thenRunAsync(() -> open(Schema.declare(other, Crate.class), same));
             // For longer than a builder that has died is waited for.
-            open(schema, map.ref(), () -> {
-                if (!begun.complete(true)) return;
+            BuildTurn.take(heap, map.ref(), _ -> true, () -> {
+                begun.complete(true);
                 second.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
                 assertEquals(0, commitsOfSecond.get());
             });
@@ -66,11 +65,8 @@ class ConcurrentBuildsTest {
         assertArrayEquals(new byte[] {0, 0, 0, 2, 0, 0, 0, 0}, scope.raw().getBytes(map.ref(), 2));
     }
 
-    private static void open(Schema schema, Ref map, Runnable onKey) {
-        Index<Crate, Integer> byBay = Index.of("bay", Integer.class, crate -> {
-            onKey.run();
-            return crate.bay();
-        });
+    private static void open(Schema schema, Ref map) {
+        Index<Crate, Integer> byBay = Index.of("bay", Integer.class, Crate::bay);
         HeapMap.open(schema, map, Integer.class, Crate.class, byBay).close();
     }
 }
