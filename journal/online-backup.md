@@ -28,10 +28,11 @@ The files are the checkpoints' own chunks, unpacked. So a backup is in a disk fo
 
 To restore into an embedded cluster would take three copies in memory, a temporary directory, and sockets that any local user could read through. To decode the files apart from the shard would repeat its logic, down to
 finishing the transactions that the cut caught half way. So `BackupHeap` loads real shards, gives each a log that commits at once, and lets them settle among themselves. An ordinary client talks to them through memory.
+They have since come to be [paged from their files](paged-backups.md), and settled directly.
 
 ## Not done
 
-A backup that is read or exported must fit in one machine's memory, and an export shows a map's nodes rather than its keys. At first only the simulator took such backups during its faults. Torture has since been given a round of them.
+An export shows a map's nodes rather than its keys. At first only the simulator took such backups during its faults. Torture has since been given a round of them.
 All the data passes through the machine that runs `backup`, though not through any one in a restore.
 
 ## Beside a load

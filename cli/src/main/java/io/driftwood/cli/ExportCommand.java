@@ -27,11 +27,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "export", description = "Prints a backup's named roots, and all that they lead to, as lines of JSON.")
 final class ExportCommand implements Runnable {
-    @Option(
-            names = "--from",
-            required = true,
-            paramLabel = "DIR",
-            description = "What `backup` made. It must fit in memory.")
+    @Option(names = "--from", required = true, paramLabel = "DIR", description = "What `backup` made.")
     private Path from = Path.of("");
 
     private final ObjectMapper json = new ObjectMapper()

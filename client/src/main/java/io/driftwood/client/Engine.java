@@ -76,6 +76,9 @@ final class Engine implements Actor {
     @Nullable
     Consumer<CompletableFuture<?>> block;
 
+    /** See {@link SnapshotClient}. It is set before any caller has the client. */
+    boolean readsSnapshot;
+
     /** The promises of {@link #after}. Only the loop uses it. */
     private final Set<CallFuture<Void>> timers = new LinkedHashSet<>();
 

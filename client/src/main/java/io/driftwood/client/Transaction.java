@@ -554,6 +554,8 @@ public final class Transaction {
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
             return new ChangeSet(readings.guards, hasAdds ? Adds.fold(writes.all) : writes.all, workspace.created);
         }
+        // V5. What it has read can't have changed, but no reply has shown a type that it only expects.
+        if (engine.first.readsSnapshot) return keepsChanges && expectsTypes ? readings.typeChecks() : null;
         if (keepsChanges && expectsTypes) return new ChangeSet(readings.guards, List.of(), NewObjects.NONE);
         return readings.spanInstants() ? readings.validation() : null;
     }

@@ -5,6 +5,8 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.ReadOnlyFile;
+import io.driftwood.shard.PagedShards;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
@@ -35,16 +37,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
 /**
- * A backup's shards in memory, which programs can read as if they were a cluster of one node. They are ordinary shards, so they finish
- * by themselves what was under way at the cut: deliveries, decisions and moves. No program is let in before that, and none can write.
+ * A backup's shards, which programs can read as if they were a cluster of one node, by links of any kind. They are {@link PagedShards}:
+ * {@link #add} each, and then {@link #settle} them, before the first frame comes.
  */
 public final class BackupHeap implements Actor {
     /** What the map says. Nothing listens there. */
@@ -53,19 +54,40 @@ public final class BackupHeap implements Actor {
     /** Above the id of any program that a shard may have a session with, or a fence against. */
     private static final int FIRST_PROGRAM = Integer.MAX_VALUE - 1_000_000;
 
+    /** With the indexes, that keeps a backup under a tenth of its size. The kernel caches the files besides. */
+    private static final int CACHE_PART = 32;
+
+    /** Memory is taken a page for each size of object, so a shard can't keep much in less. */
+    private static final long MIN_CACHE_BYTES_PER_SHARD = 1 << 20;
+
+    /** To add up what all shards hold is too slow to do for each object of a trace. */
+    private static final int TRACED_BYTES_PER_EVICTION = 64 << 10;
+
+    private final FailStopLoop loop;
     private final ShardContext context;
-    private final Map<Integer, Shard> shards = new TreeMap<>();
+    private final long cacheBytes;
+    private final PagedShards shards;
     private final ProgramHeader header = new ProgramHeader();
     private int nextProgram = FIRST_PROGRAM;
+    private boolean isBusy;
 
-    public BackupHeap(Manifest manifest, Loop loop) {
+    /**
+     * @param cacheBytes how much the objects that have been read may take between two turns
+     * @param onFailure is told, once, if a file proves damaged or unreadable after the backup has settled. No frame is answered afterwards
+     */
+    public BackupHeap(Manifest manifest, long cacheBytes, Loop shared, Consumer<RuntimeException> onFailure) {
+        this.cacheBytes = cacheBytes;
+        loop = new FailStopLoop(shared, onFailure);
         Link toItself = new MemoryLink(loop, this::receive, Link.Role.NODE, this::receive);
         context = new ShardContext(
                 loop, new Routes(_ -> toItself), CollectorSettings.DEFAULT, ShardObserver.NONE, new MemoryBudget());
         int[] here = {MemoryLog.NODE};
         ClusterMap map = manifest.map();
+        // A backup can be of any age, but a program speaks only the latest versions.
+        int protocol = Math.max(VersionRange.SPOKEN.oldest(), map.protocol());
+        shards = new PagedShards(protocol);
         context.routes()
-                .update(map.withProtocol(Math.max(VersionRange.SPOKEN.oldest(), map.protocol()))
+                .update(map.withProtocol(protocol)
                         .withNodes(List.of(new NodeEntry(MemoryLog.NODE, ADDRESS, "backup")), MemoryLog.NODE)
                         .withDirectory(new ShardEntry(Refs.DIRECTORY, here, true, 0))
                         .withShards(
@@ -75,31 +97,32 @@ public final class BackupHeap implements Actor {
                                 map.highestShard()));
     }
 
-    /** @param chunks appends the next chunk of the shard's file, and says whether there are more */
-    public void load(int id, Predicate<Writer> chunks) {
-        Shard shard = new MemoryLog(id, context).shard;
-        shards.put(id, shard);
-        Writer chunk = new Writer();
-        for (boolean hasMore = true; hasMore; shard.restore(new Reader().wrap(chunk.array(), 0, chunk.length())))
-            hasMore = chunks.test(chunk.truncate(0));
-        shard.makeReadOnly();
-        shard.startLeading();
+    public static long usualCacheBytes(Manifest manifest) {
+        return Math.max(
+                manifest.bytes() / CACHE_PART,
+                MIN_CACHE_BYTES_PER_SHARD * manifest.shards().size());
     }
 
-    /** The way here for a program on the same loop. */
-    public Link linkFrom(BiConsumer<Link, Reader> program) {
-        return new MemoryLink(context.loop(), this::receive, Link.Role.PROGRAM, program);
+    /** As {@link PagedShards#add}. The file must stay open until this is closed. */
+    public void add(int id, Predicate<Writer> chunks, ReadOnlyFile file) {
+        shards.add(new MemoryLog(id, context).shard, chunks, file);
     }
 
-    private boolean isSettled() {
-        return shards.values().stream()
-                .allMatch(shard -> shard.preparedTransactions() == 0
-                        && shard.undeliveredBytes() == 0
-                        && shard.unfinishedMoves() == 0);
+    public void settle() {
+        shards.settle();
+    }
+
+    /** What its indexes and the objects in memory take. */
+    public long residentBytes() {
+        return shards.residentBytes();
     }
 
     @Override
     public void receive(Link from, Reader frame) {
+        loop.run(() -> dispatch(from, frame));
+    }
+
+    private void dispatch(Link from, Reader frame) {
         MessageType type = MessageType.read(frame);
         int group = frame.u16();
         if (type.sender() == MessageType.Sender.PROGRAM) header.read(frame);
@@ -113,7 +136,7 @@ public final class BackupHeap implements Actor {
     private void answerForDirectory(MessageType type, Link to, Reader body) {
         MessageBody answer = switch (type) {
             case GET_MAP -> new MapMessage(context.routes().map());
-            case JOIN -> isSettled() ? welcome(JoinMessage.read(body)) : null;
+            case JOIN -> welcome(JoinMessage.read(body));
             case RENEW -> new RenewedMessage(context.routes().map().version(), List.of(), Milestone.NONE);
             case LEAVE -> new ExpiredMessage(header.program());
             case ASK ->
@@ -135,32 +158,42 @@ public final class BackupHeap implements Actor {
 
     @Override
     public boolean endTurn() {
-        boolean busy = false;
-        for (Shard shard : shards.values()) {
-            shard.endTurn();
-            busy |= shard.slice();
-        }
-        context.turn().endTurn(context.loop().nanoTime(), busy);
-        return busy;
+        isBusy = false;
+        loop.run(this::serve);
+        return isBusy;
     }
 
-    /**
-     * Gives the image of each object that these lead to, once. The shards have garbage too, which may point to what is gone. Call it only
-     * once a program has been let in.
-     */
+    private void serve() {
+        for (Shard shard : shards.all()) {
+            shard.endTurn();
+            isBusy |= shard.slice();
+        }
+        shards.evictDownTo(cacheBytes);
+        context.turn().endTurn(loop.nanoTime(), isBusy);
+    }
+
+    /** Gives the image of each object that these lead to, once. The shards have garbage too, which may point to what is gone. */
     public void trace(long[] roots, ObjLongConsumer<byte[]> found) {
+        loop.throwIfFailed();
         Map<Integer, BitSet> seen = new HashMap<>();
         LongHashSet forwarders = new LongHashSet();
         LongArrayList stack = new LongArrayList();
         for (long root : roots) stack.pushLong(root);
         Writer image = new Writer();
+        long tracedBytes = 0;
         while (!stack.isEmpty()) {
+            if (tracedBytes >= Math.min(cacheBytes, TRACED_BYTES_PER_EVICTION)) {
+                shards.evictDownTo(cacheBytes);
+                tracedBytes = 0;
+            }
             long ref = stack.popLong();
             Shard shard = shards.get(Refs.shard(ref));
-            if (shard == null || !shard.contains(ref)) continue; // It is null, or was lost in a salvage.
+            if (shard == null) continue;
             BitSet slots = seen.computeIfAbsent(Refs.shard(ref), _ -> new BitSet());
             if (slots.get(Refs.slot(ref)) || forwarders.contains(ref)) continue;
+            if (!shard.contains(ref)) continue; // It was lost in a salvage.
             shard.copyImage(ref, image.truncate(0));
+            tracedBytes += image.length();
             long header = Bytes.i64(image.array(), 0);
             // T7: forwarders can share a slot.
             if (ObjectLayout.type(header) == ObjectLayout.FORWARDER) forwarders.add(ref);
@@ -173,7 +206,6 @@ public final class BackupHeap implements Actor {
 
     /** Call it once the loop has ended. */
     public void close() {
-        shards.values().forEach(Shard::close);
-        shards.clear();
+        shards.close();
     }
 }

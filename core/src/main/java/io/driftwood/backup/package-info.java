@@ -15,6 +15,7 @@
  *   <li>The {@link io.driftwood.backup.Manifest} is saved last, and makes the files a backup.
  * </ol>
  *
- * <p>A {@link io.driftwood.backup.RestorePlan} shares the shards out among any nodes, which then found a cluster on them.
+ * <p>A {@link io.driftwood.backup.RestorePlan} shares the shards out among any nodes, which then found a cluster on them. A {@link
+ * io.driftwood.backup.BackupHeap} serves reads from the files instead.
  */
 package io.driftwood.backup;

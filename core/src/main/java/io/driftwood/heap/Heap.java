@@ -2,7 +2,6 @@ package io.driftwood.heap;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RefWord;
@@ -30,7 +29,7 @@ public final class Heap {
     private final Bitmap frozen = new Bitmap();
     private final HeapTally tally = new HeapTally(words);
     private final MigrantIds origins = new MigrantIds();
-    private final HeapRecords records = new HeapRecords(words, slots, cells, tally, frozen, origins);
+    final HeapRecords records = new HeapRecords(words, slots, cells, tally, frozen, origins);
 
     long allocated;
     private long layoutVersion;
@@ -38,6 +37,9 @@ public final class Heap {
     private long gapBytes;
     private @Nullable HeapSnapshot snapshot;
     private @Nullable IntConsumer changeListener;
+
+    @Nullable
+    HeapPager pager;
 
     /** Only so that the compiler cannot drop the loads that {@link #fetchEntries} makes. */
     long fetched;
@@ -63,6 +65,7 @@ public final class Heap {
         int slot = Refs.slot(ref);
         if (!isLocal(ref) || slot >= slots.end()) return false;
         return cells.generationIfLive(slot) == Refs.generation(ref)
+                || (pager != null && !live.get(slot) && pager.load(slot) && contains(ref))
                 || (Refs.era(ref) < era() && ForwarderLayout.fieldOf(this, ref) > 0);
     }
 
@@ -252,6 +255,7 @@ public final class Heap {
     /** As {@link #lease}, with no garbage. It returns slots of the {@link #leasedWord}. */
     public long leaseSlots(int sizeClass, int most) {
         check(SizeClasses.isValid(sizeClass) && most > 0, "a lease is of a size class, and is not empty");
+        check(pager == null, "V4: a paged heap would give out the slots of objects that are in its file");
         int room = SizeClasses.cellBytes(sizeClass);
         boolean opensWord = !slots.hasOpenWord(sizeClass);
         long mask = slots.take(sizeClass, most);
@@ -293,7 +297,9 @@ public final class Heap {
     /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
     public boolean isBlank(long ref) {
         int slot = Refs.slot(ref);
-        return isLocal(ref) && isBlankAt(slot) && cells.generationIfLive(slot) == Refs.generation(ref);
+        return (pager == null ? isLocal(ref) : contains(ref))
+                && isBlankAt(slot)
+                && cells.generationIfLive(slot) == Refs.generation(ref);
     }
 
     private boolean isBlankAt(int slot) {
@@ -311,7 +317,7 @@ public final class Heap {
         int word = slot >>> 6;
         long bit = 1L << slot;
         int room = cells.room(word);
-        if (size > room || words.has(Words.WRITTEN, slot) || isBlankImage(image, at, size)) {
+        if (size > room || words.has(Words.WRITTEN, slot) || StoredImages.isBlank(image, at, size)) {
             replace(slot, image, at, size);
             return;
         }
@@ -319,13 +325,6 @@ public final class Heap {
         beforeChange(word, bit, bit);
         tally.fill(word, bit, room);
         StoredImages.put(cells.place(slot, Tags.generation(words.tag(word)), room), room, image, at, size);
-    }
-
-    /** H3: it also checks the image. */
-    private static boolean isBlankImage(byte[] image, int at, int size) {
-        if (!ObjectLayout.isValid(image, at, size))
-            throw new HeapAccessException("a malformed image of " + size + " bytes");
-        return ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
     }
 
     /** Returns the old value. */
@@ -358,7 +357,7 @@ public final class Heap {
     /** Gives the object a new image. */
     public void replace(int slot, byte[] image, int at, int size) {
         requireLive(slot);
-        boolean isBlank = isBlankImage(image, at, size);
+        boolean isBlank = StoredImages.isBlank(image, at, size);
         int word = slot >>> 6;
         long bit = 1L << slot;
         beforeChange(word, bit, bit);
@@ -421,6 +420,12 @@ public final class Heap {
         words.clearBits(Words.WRITTEN, word, bits);
         origins.forget(word, bits);
         slots.vacate(word, bits);
+    }
+
+    /** V3. It cuts no edge, since the objects are still in the file. */
+    void evict(int word, long bits) {
+        check(pager != null, "V3: only a paged heap evicts");
+        free(word, bits);
     }
 
     /** These slots are about to change, and a snapshot could not read the overwritten ones afterwards. */
@@ -549,7 +554,7 @@ public final class Heap {
     }
 
     public void readRecord(Reader in) {
-        records.read(in);
+        records.read(in, -1);
     }
 
     public Adoption adoption() {

@@ -97,29 +97,79 @@ final class HeapRecords {
         }
     }
 
-    void read(Reader in) {
+    /** @param wanted of its word's slots, those whose objects are to be restored */
+    void read(Reader in, long wanted) {
         int head = in.i32();
         int number = head & (Refs.MAX_SLOTS - 1);
         switch (head - number) {
             case OBJECT -> {
                 int tag = in.i32();
                 int room = room(Tags.sizeClass(tag));
-                restoreObject(number, Tags.generation(tag), room, in.array(), in.position(), ObjectLayout.skip(in));
+                int at = in.position();
+                int size = ObjectLayout.skip(in);
+                if ((wanted & (1L << number)) != 0)
+                    restoreObject(number, Tags.generation(tag), room, in.array(), at, size);
             }
             case TABLE, RUN -> {
                 int tag = in.i32();
                 int room = room(Tags.sizeClass(tag));
                 restoreWord(number, tag, in.i64(), head - number == RUN ? room : Cells.NO_ROOM);
             }
-            case CELLS -> readCells(number, in);
+            case CELLS -> readCells(number, in, wanted);
             case ORIGIN -> origins.set(number, in.i64());
-            default -> throw new MalformedException("no record of a heap begins with " + head);
+            default -> throw noRecord(head);
         }
     }
 
-    private void readCells(int word, Reader in) {
+    private static MalformedException noRecord(int head) {
+        return new MalformedException("no record of a heap begins with " + head);
+    }
+
+    /** What a record says of where objects are. A paged heap never migrates any, so it has no use for what is frozen, or for origins. */
+    static final class Outline {
+        int word;
+        /** Those whose objects it has. */
+        long slots;
+
+        boolean isOfWord;
+        int tag;
+
+        /** Moves past the record. */
+        void read(Reader in) {
+            int head = in.i32();
+            int number = head & (Refs.MAX_SLOTS - 1);
+            int kind = head - number;
+            word = kind == OBJECT || kind == ORIGIN ? number >>> 6 : number;
+            isOfWord = kind == TABLE || kind == RUN;
+            slots = 0;
+            switch (kind) {
+                case OBJECT -> {
+                    slots = 1L << number;
+                    in.skip(Tags.BYTES);
+                    ObjectLayout.skip(in);
+                }
+                case TABLE, RUN -> {
+                    tag = in.i32();
+                    in.skip(Long.BYTES);
+                }
+                case CELLS -> {
+                    int stride = Tags.BYTES + room(in.u8());
+                    slots = in.i64();
+                    in.skip(stride * Long.bitCount(slots));
+                }
+                case ORIGIN -> in.skip(Long.BYTES);
+                default -> throw noRecord(head);
+            }
+        }
+    }
+
+    private void readCells(int word, Reader in, long wanted) {
         int room = room(in.u8());
         for (long bits = in.i64(); bits != 0; bits &= bits - 1) {
+            if ((Long.lowestOneBit(bits) & wanted) == 0) {
+                in.skip(Tags.BYTES + room);
+                continue;
+            }
             int generation = in.i32();
             int at = in.position();
             int size = ObjectLayout.skip(in);
@@ -129,9 +179,13 @@ final class HeapRecords {
         }
     }
 
-    private void restoreWord(int word, int tag, long frozenBits, int room) {
+    void restoreTag(int word, int tag) {
         if (word >= words.count() || slots.tag(word) != 0) throw new MalformedException("bad word " + word);
         slots.restoreTag(word, tag);
+    }
+
+    private void restoreWord(int word, int tag, long frozenBits, int room) {
+        restoreTag(word, tag);
         if (frozenBits != 0) frozen.setWord(word, frozenBits);
         if (room != Cells.NO_ROOM) cells.rebuild(word, room);
     }

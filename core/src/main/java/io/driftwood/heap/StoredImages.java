@@ -43,4 +43,11 @@ final class StoredImages {
         // An image is at least one word long, so the last can overlap the one before.
         return done == size || Memory.getLong(address + size - Long.BYTES) == Bytes.i64(image, at + size - Long.BYTES);
     }
+
+    /** H3: it also checks the image. */
+    static boolean isBlank(byte[] image, int at, int size) {
+        if (!ObjectLayout.isValid(image, at, size))
+            throw new HeapAccessException("a malformed image of " + size + " bytes");
+        return ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK;
+    }
 }

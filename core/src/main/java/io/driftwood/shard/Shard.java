@@ -138,10 +138,8 @@ public final class Shard implements StateMachine {
         if (term != null && term.log.admitsTask(Priority.SMALL)) term.log.confirm(() -> task.accept(term));
     }
 
-    /** For a backup that is being read, which is to show what a restore would. Only a shard that has no other member may do so. */
-    public void makeReadOnly() {
-        state.founding.drop(state);
-        state.mutator.makeReadOnly();
+    ShardState state() {
+        return state;
     }
 
     public GcCommandHandler gcCommandHandler() {

@@ -74,6 +74,11 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         slots.abandon();
     }
 
+    /** Moves past a chunk's kind, and says whether the rest are the heap's records. */
+    static boolean hasSlots(Reader chunk) {
+        return Chunk.read(chunk) == Chunk.SLOTS;
+    }
+
     /** Loads the chunks of a checkpoint into an empty shard. */
     static final class Loader {
         private final ShardState state;

@@ -269,6 +269,8 @@ final class ShardLeader {
 
     boolean slice() {
         if (founding.isDormant()) return false;
+        // V4. Most of a backup's objects are not in memory, so a trace would take the rest for garbage.
+        if (state.mutator.isReadOnly()) return inbox.slice() || handler.isBehind();
         boolean worked = founding.slice();
         worked |= census.slice();
         worked |= inbox.slice();

@@ -161,6 +161,20 @@ class RunsTest {
     }
 
     @Test
+    void aPagedHeapHasJustTheObjectsOfItsCheckpointHoweverThatWasWritten() {
+        for (int round = 0; round < 60; round++) {
+            var before = new TreeMap<>(expected);
+            try (var paged = new PagedCopy(heap, () -> change(expected.size() < 3000 ? 30 : 2))) {
+                for (int pass = 0; pass < 2; pass++) {
+                    for (long ref : given) assertArrayEquals(before.get(ref), paged.imageOf(ref), Refs.format(ref));
+                    paged.pager.evictAll();
+                    assertEquals(0, paged.heap.objects());
+                }
+            }
+        }
+    }
+
+    @Test
     void anInheritedWordMayHaveAnyMixtureOfSizesAndGenerations() {
         heap.adoption().inherit(1000, 0);
         int[] generations = random.ints(1000, 1, 5000).toArray();

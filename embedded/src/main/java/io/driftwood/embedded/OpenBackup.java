@@ -1,25 +1,28 @@
 package io.driftwood.embedded;
 
 import io.driftwood.backup.BackupHeap;
+import io.driftwood.backup.LocalReader;
 import io.driftwood.backup.Manifest;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
+import io.driftwood.client.SnapshotClient;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.server.BackupFiles;
+import io.driftwood.server.OpenShardFile;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
-import io.driftwood.wire.Reader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.ObjLongConsumer;
 
 /**
- * What {@code driftwood backup} made, loaded into this process to be read with no cluster and no sockets. Nothing changes in it, so a report agrees with itself.
+ * What {@code driftwood backup} made, opened in this process to be read with no cluster and no sockets. Nothing changes in it, so a report agrees with itself.
  *
  * <pre>{@code
  * try (OpenBackup backup = OpenBackup.open(Path.of("monday")); Scope scope = backup.heap().scope()) {
@@ -27,70 +30,60 @@ import java.util.function.ObjLongConsumer;
  * }
  * }</pre>
  *
- * Every write fails with a {@code BadArgumentException}. It takes about as much memory as its files, outside the Java heap.
+ * Every write fails with a {@code BadArgumentException}. Objects are read from the files as they are needed, so it takes under a tenth
+ * of their size in memory, and they must be left as they are until it is closed. If one proves damaged later, that call and
+ * every other fails with a {@code DriftwoodException} that names it.
  */
 public final class OpenBackup implements AutoCloseable {
-    /** A transaction that was undecided at the cut may keep its locks for up to a minute. */
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
-
     private final EventLoop loop = EventLoop.forClient("driftwood-backup", Link.Role.PROGRAM, Credentials.NONE);
+    private final List<OpenShardFile> openFiles = new ArrayList<>();
+    private final CompletableFuture<SnapshotClient> client = new CompletableFuture<>();
     private final BackupHeap shards;
     private final Driftwood heap;
 
     private OpenBackup(BackupFiles files, Manifest manifest) {
-        shards = new BackupHeap(manifest, loop);
-        var program = new CompletableFuture<Driftwood.Embedded>();
+        shards = new BackupHeap(manifest, BackupHeap.usualCacheBytes(manifest), loop, this::failed);
         try {
-            loop.start(() -> {
-                load(files, manifest);
-                Link link =
-                        shards.linkFrom((from, frame) -> program.join().actor().receive(from, frame));
-                program.complete(Driftwood.embed(
-                        Options.seeds(BackupHeap.ADDRESS).connectTimeout(PATIENCE), loop, _ -> link, loop::wake));
-                return new Both(shards, program.join().actor());
-            });
-            heap = await(program.join().connected());
+            loop.onFailure(this::failed).start(() -> start(files, manifest));
+            heap = await(client.join().connected());
         } catch (RuntimeException e) {
             release();
             throw e;
         }
     }
 
-    /** @throws IllegalArgumentException if the backup is damaged or partial */
+    /**
+     * It reads every file once, to check it.
+     *
+     * @throws IllegalArgumentException if the backup is damaged or partial
+     */
     public static OpenBackup open(Path directory) {
         var files = new BackupFiles(directory);
         try {
-            Manifest manifest = files.read().manifest();
-            files.verify(manifest); // A shard trusts what it loads.
-            return new OpenBackup(files, manifest);
+            return new OpenBackup(files, files.read().manifest());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void load(BackupFiles files, Manifest manifest) {
+    private Actor start(BackupFiles files, Manifest manifest) {
         for (Manifest.ShardFile file : manifest.shards()) {
             try (BackupFiles.Chunks chunks = files.open(file)) {
-                shards.load(file.shard(), chunks);
+                openFiles.add(files.openForPaging(file));
+                shards.add(file.shard(), chunks, openFiles.getLast());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
+        shards.settle();
+        return new LocalReader(shards, loop, network -> {
+            client.complete(new SnapshotClient(Options.seeds(BackupHeap.ADDRESS), loop, network, loop::wake));
+            return client.join().actor();
+        });
     }
 
-    /** They have links only to each other, so the loop has nothing to tell them. */
-    private record Both(Actor shards, Actor program) implements Actor {
-        @Override
-        public void receive(Link from, Reader frame) {}
-
-        @Override
-        public void disconnected(Link link) {}
-
-        @Override
-        public boolean endTurn() {
-            boolean busy = program.endTurn();
-            return shards.endTurn() || busy;
-        }
+    private void failed(Throwable cause) {
+        if (client.isDone()) client.join().fail("the backup can't be read any more: " + cause);
     }
 
     /** It is closed with the backup. */
@@ -98,7 +91,11 @@ public final class OpenBackup implements AutoCloseable {
         return heap;
     }
 
-    /** For tools: gives the image and the id of each object that these ids lead to, once, on the backup's own thread. Other calls wait meanwhile. */
+    /**
+     * For tools: gives the image and the id of each object that these ids lead to, once, on the backup's own thread. Other calls wait meanwhile.
+     *
+     * @throws IllegalArgumentException if a file has been damaged since it was opened
+     */
     public void trace(long[] ids, ObjLongConsumer<byte[]> found) {
         var _ = await(CompletableFuture.supplyAsync(
                 () -> {
@@ -130,5 +127,6 @@ public final class OpenBackup implements AutoCloseable {
         loop.close();
         loop.awaitThread();
         shards.close();
+        openFiles.forEach(OpenShardFile::close);
     }
 }

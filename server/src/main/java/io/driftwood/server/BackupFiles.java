@@ -143,6 +143,14 @@ public record BackupFiles(Path directory) {
         return new Chunks(pathOf(file), file);
     }
 
+    public OpenShardFile openForPaging(ShardFile file) throws IOException {
+        return new OpenShardFile(pathOf(file));
+    }
+
+    static IllegalArgumentException damaged(Path path) {
+        return new IllegalArgumentException(path + " is damaged, or of another backup");
+    }
+
     /** Appends the next chunk, and says whether there are more. Nothing is known to be sound until it has given the last. */
     public static final class Chunks implements Predicate<Writer>, AutoCloseable {
         private final Path path;
@@ -159,26 +167,22 @@ public record BackupFiles(Path directory) {
 
         @Override
         public boolean test(Writer out) {
-            byte[] chunk = take(Bytes.i32(take(Integer.BYTES), 0));
-            if (leftBytes == 0 && (int) in.getChecksum().getValue() != checksum) throw damaged();
-            out.raw(chunk, 0, chunk.length);
+            int start = out.length();
+            take(Integer.BYTES, out);
+            take(Bytes.i32(out.array(), start), out.truncate(start));
+            if (leftBytes == 0 && (int) in.getChecksum().getValue() != checksum) throw damaged(path);
             return leftBytes > 0;
         }
 
-        private byte[] take(int length) {
-            if (length < 0 || length > Math.min(leftBytes, MAX_CHUNK_BYTES)) throw damaged();
+        private void take(int length, Writer out) {
+            if (length < 0 || length > Math.min(leftBytes, MAX_CHUNK_BYTES)) throw damaged(path);
             leftBytes -= length;
+            int at = out.reserve(length);
             try {
-                byte[] bytes = in.readNBytes(length);
-                if (bytes.length < length) throw damaged();
-                return bytes;
+                if (in.readNBytes(out.array(), at, length) < length) throw damaged(path);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        }
-
-        private IllegalArgumentException damaged() {
-            return new IllegalArgumentException(path + " is damaged, or of another backup");
         }
 
         @Override

@@ -54,6 +54,7 @@ public final class SeedRunner {
             "excused: a copy that is not whole",
             "backup: begun again",
             "backup: restored",
+            "backup: opened",
             "founding: a crash in the switch",
             "founding: a crash in the copying",
             "founding: a crash in DROP",

@@ -60,6 +60,10 @@ public final class Mutator {
         isReadOnly = true;
     }
 
+    public boolean isReadOnly() {
+        return isReadOnly;
+    }
+
     public void checkWritable() {
         if (isReadOnly) throw new RequestFailure("a backup can only be read");
     }

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class BackupTaker implements BackupRun.Destination {
     /** How many entries each shard had committed when the attempt first released one. */
     private final Map<Integer, Long> atInstant = new TreeMap<>();
 
+    private @Nullable Taken restored;
     private boolean isCutting;
     private boolean isOver;
 
@@ -144,6 +146,7 @@ final class BackupTaker implements BackupRun.Destination {
     Remains restore() {
         if (taken.isEmpty()) return null;
         Taken backup = random.pick(taken);
+        restored = backup;
         List<String> addresses = new ArrayList<>();
         for (String address : cluster.addressesEver()) addresses.add(random.nextInt(addresses.size() + 1), address);
         // Fewer nodes could not hold a heap that was meant to fill these.
@@ -168,17 +171,27 @@ final class BackupTaker implements BackupRun.Destination {
         var writer = new FoundingDisk(
                 Storage.open(disk.mount(loop), loop, cluster.tuning().storage()), () -> world.runFor(MS));
         for (Manifest.ShardFile file : plan.filesOf(address)) {
-            Reader in = Reader.of(
-                    Objects.requireNonNull(backup.files.get(file.shard())).toArray());
-            writer.add(file.shard(), out -> {
-                byte[] chunk = in.bytes();
-                out.raw(chunk, 0, chunk.length);
-                return in.hasMore();
-            });
+            writer.add(file.shard(), chunksOf(Objects.requireNonNull(backup.files.get(file.shard()))));
         }
         writer.finish(plan.founding(), SavedCluster.awaiting(plan.founding(), address)::save);
         disk.crash();
         return disk;
+    }
+
+    static Predicate<Writer> chunksOf(Writer file) {
+        Reader in = Reader.of(file.toArray());
+        return out -> {
+            byte[] chunk = in.bytes();
+            out.raw(chunk, 0, chunk.length);
+            return in.hasMore();
+        };
+    }
+
+    /** If one has been restored, these must be the shards of that cluster, which has just opened. */
+    void compareWith(ShadowShards founded) {
+        if (restored == null) return;
+        new BackupComparison(world, founded).compare(restored.manifest, restored.files);
+        world.count("backup: opened");
     }
 
     private record WorldLoop(World world, RandomGenerator random) implements Loop {

@@ -170,6 +170,8 @@ public final class FoundingScene {
                 .founding()
                 .findings();
         check.opened(findings);
+        if (backups != null) backups.compareWith(shadows);
+        new BackupComparison(world, shadows).compareWithOwnBackup(cluster.map());
         Oracle oracle = new Oracle(world, shadows, ExternalRoots.NONE);
         oracle.excuse(check.lost);
         oracle.garbage(new LongArrayList());

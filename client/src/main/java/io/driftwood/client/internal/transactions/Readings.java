@@ -95,6 +95,12 @@ public abstract class Readings<V> {
         return reply == null ? null : unconfirmed;
     }
 
+    /** A commit that checks only the types that are expected. */
+    public ChangeSet typeChecks() {
+        return new ChangeSet(
+                guards.stream().filter(Access.ExpectType.class::isInstance).toList(), List.of(), NewObjects.NONE);
+    }
+
     /** A commit that only checks them. */
     public ChangeSet validation() {
         // A wrong type, which may be what has failed, would be reported before a stale reading.
