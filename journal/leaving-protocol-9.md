@@ -23,6 +23,8 @@ Two more holes showed only on reading who checks the version:
 | Raise a plan of protocol 9 that is found on a disk | Not built. Some nodes may have carried it out already, and two maps of one version would then differ |
 | Raise a founding to 11 at once | Not built. To restore a backup is the way back from a finished upgrade, so 0.1.0 must be able to run the result |
 
+The refusal at first came after the node had taken the seal off its directory. It put that back, but `cluster up` kills the other nodes as soon as one has failed, and three of four lost theirs. A copy of them then no longer counted as a clean stop, which is just what the refusal recommends. `StoredByReleasesTest` found it. A sealed directory is now checked before it is opened.
+
 ## `finish-upgrade` waits for the census
 
 A shard reports protocol 9 in its heartbeat until `MigrantCensus` has ended, and the command already waited for every shard's report. A new field would have had to wait for protocol 11, and a coordinator of 0.1.0 would not have heeded it.

@@ -55,6 +55,19 @@ public record SavedCluster(String address, String name, long founding, ClusterId
         if (saved != null) spoken.checkCanRead(Reader.of(saved).u16());
     }
 
+    /**
+     * For a disk that no node has open. It blocks.
+     *
+     * @throws IllegalArgumentException if a node that speaks these versions could not run on it
+     */
+    public static void checkSpoken(Disk disk, VersionRange spoken) {
+        byte[] saved = Storage.recordsOn(new DiskPart(disk, 0)).apply(RECORD);
+        if (saved != null) spoken.checkCanRead(Reader.of(saved).u16());
+        SavedCluster owner = on(disk);
+        if (owner != null && !owner.identity.isNone())
+            spoken.checkCanRun(owner.map().protocol());
+    }
+
     /** Whose a disk is that has this plan on it. The data may have come from a node at any address. */
     static SavedCluster before(FoundingPlan plan, @Nullable SavedCluster saved, NodeSettings node) {
         String address = node.address();

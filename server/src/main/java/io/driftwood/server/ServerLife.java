@@ -3,15 +3,22 @@ package io.driftwood.server;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.directory.NodeSelector;
 import io.driftwood.node.HostProcess;
+import io.driftwood.node.SavedCluster;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
+import io.driftwood.server.disk.ReadOnlyDisk;
+import io.driftwood.server.disk.Seal;
 import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.shard.ShardObserver;
+import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.HostWarning;
+import io.driftwood.wire.VersionRange;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,12 +62,26 @@ final class ServerLife {
                 .spaceTurns(() -> node == null ? 0 : node.turnSpacingNs());
         JvmTuning.relieve(loop);
         try {
+            checkProtocol(settings.data());
             disk = FileDisk.open(settings.data(), loop);
         } catch (RuntimeException e) {
             loop.close();
             throw e;
         }
         loops = new LoopThreads(loop, disk);
+    }
+
+    /**
+     * U4. To open a directory takes its seal off, and a node that was killed before it had refused would leave it so. Then the copy of the
+     * stopped cluster that the refusal recommends would no longer count as one of a clean stop.
+     */
+    private static void checkProtocol(Path data) {
+        try {
+            if (Seal.read(data) != null)
+                SavedCluster.checkSpoken(new ReadOnlyDisk(data, Seal.measure(data)), VersionRange.SPOKEN);
+        } catch (IOException | StorageException unreadable) {
+            // To open the directory finds that too, and then says why or waits for the disk (S6).
+        }
     }
 
     ServerLife begin(ServerSettings settings, Consumer<HostProcess.Restart> restart) {

@@ -38,9 +38,14 @@ public record VersionRange(int oldest, int newest) {
      * @throws IllegalArgumentException if it is not one of these
      */
     public VersionRange from(int inForce) {
+        checkCanRun(inForce);
+        return new VersionRange(inForce, newest);
+    }
+
+    /** @throws IllegalArgumentException if that version is not one of these */
+    public void checkCanRun(int inForce) {
         checkCanRead(inForce);
         if (inForce < oldest) throw new IllegalArgumentException(whyTooOld(inForce));
-        return new VersionRange(inForce, newest);
     }
 
     /** What to do about a cluster whose version is earlier than these. */

@@ -171,7 +171,7 @@ class RollingUpgradeTest extends ClusterCase {
         return process;
     }
 
-    /** A start takes the seal off and puts it back, so that is left out. */
+    /** A start of the last release takes the seal off and puts it back, so that is left out. */
     private static Map<Path, Integer> hashes(Path data) throws IOException {
         Map<Path, Integer> hashes = new TreeMap<>();
         try (Stream<Path> files = Files.list(data)) {
