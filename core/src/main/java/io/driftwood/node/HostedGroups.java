@@ -151,7 +151,6 @@ final class HostedGroups {
 
     private void place(ClusterMap map) {
         placed = map;
-        replication.keepTo(map.protocol());
         replication.locate(id -> {
             NodeEntry listed = map.node(id);
             return listed == null ? null : listed.site();

@@ -109,7 +109,7 @@ final class MemberContext {
     }
 
     void sendReport(Identity to, RecoveryReportMessage answer) {
-        sender.send(to, context.testifies().getAsBoolean() ? new TestifiedReportMessage(answer, testimony()) : answer);
+        sender.send(to, new TestifiedReportMessage(answer, testimony()));
     }
 
     FullRestartRecovery newRecovery(FullRestartRecovery.Seeker member) {

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param sites see {@link Replication#locate}
  * @param marksFoundings see {@link Replication#markFoundings}
  * @param savesPackets see {@link Replication#savePackets}
- * @param testifies see {@link Replication#FAREWELLS_SINCE}
  * @param awaitsWitness see {@link Replication#awaitWitnesses}
  */
 record RaftContext(
@@ -46,7 +45,6 @@ record RaftContext(
         Supplier<IntFunction<@Nullable Site>> sites,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
-        BooleanSupplier testifies,
         IntPredicate awaitsWitness) {
     int node() {
         return process.node();

@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * All of one node's members: a multi-Raft, whose groups share a log, a clock and their packets. It is used on the node's loop.
  */
 public final class Replication {
-    /** The first version of the protocol in which members say farewell, and testify (R10). */
-    public static final int FAREWELLS_SINCE = 10;
-
     /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each, if its states are small. */
     private static final int MAX_ENTRIES = 1 << 19;
 
@@ -69,7 +66,6 @@ public final class Replication {
     private boolean avoidsLeading;
     private boolean marksFoundings;
     private boolean savesPackets;
-    private boolean saysFarewell;
 
     /** By group, once the members have ended their identities. From then on they take part in nothing. */
     private @Nullable SortedMap<Integer, FarewellSender> farewells;
@@ -110,7 +106,6 @@ public final class Replication {
                 () -> sites,
                 () -> marksFoundings,
                 () -> savesPackets,
-                () -> saysFarewell,
                 group -> awaitsWitness.test(group));
         newMachine = machines;
         storage.noteStart(self.incarnation());
@@ -238,11 +233,6 @@ public final class Replication {
     /** N8: whether leaders feed the members that a majority does not need lazily, even on a quick network. */
     public void savePackets(boolean saves) {
         savesPackets = saves;
-    }
-
-    /** Says which version of the protocol is in force. */
-    public void keepTo(int protocol) {
-        saysFarewell = protocol >= FAREWELLS_SINCE;
     }
 
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
@@ -440,7 +430,7 @@ public final class Replication {
     /** R10. The last step of a graceful stop. Runs the task once every farewell has been heard, which may be never. */
     public void sayFarewell(Runnable done) {
         context.clock().look();
-        if (saysFarewell && farewells == null) {
+        if (farewells == null) {
             farewells = new TreeMap<>();
             for (Member member : members) farewells.put(member.id(), new FarewellSender(member, context));
         }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.testing.KnownBug;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,19 @@ class LeavingVoterTest {
         assertTrue(voters(cluster).contains(LEAVING));
         cluster.cuts.clear();
         cluster.settle();
+    }
+
+    /** R9. The order keeps any one zone from having a majority on the way, and a leader can't drop itself. */
+    @Test
+    void suspendedVotersLeaveInTheGivenOrderThoughTheFirstLeads() {
+        Cluster cluster = new Cluster(1, 5, 5, ReplicationSettings.SMALL);
+        cluster.run(300);
+        cluster.place(new GroupPlacement(List.of(1, 2, 3, 4, 5), 0, 0, List.of(), List.of(1, 5), List.of()));
+        Supplier<List<Integer>> voters =
+                () -> requireNonNull(cluster.node(2).status()).voters();
+        cluster.await("a removal", () -> voters.get().size() < 5);
+        assertEquals(List.of(2, 3, 4, 5), voters.get());
+        cluster.await("the other", () -> voters.get().equals(List.of(2, 3, 4)));
     }
 
     @Test

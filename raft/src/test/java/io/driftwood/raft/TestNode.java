@@ -70,7 +70,6 @@ final class TestNode {
                     group -> cluster.history.new Machine(group),
                     cluster.settings);
             replication.locate(cluster.sites);
-            replication.keepTo(Replication.FAREWELLS_SINCE);
         }
 
         void run(Runnable task) {

@@ -3,9 +3,9 @@ package io.driftwood.raft.message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** Answers a {@link RecoveryQueryMessage} from version 10 of the protocol on. */
+/** Answers a {@link RecoveryQueryMessage}. */
 public record TestifiedReportMessage(RecoveryReportMessage answer, Testimony testimony) implements RaftMessageBody {
-    /** It also reads a plain {@link RecoveryReportMessage}, which testifies to nothing. */
+    /** It also reads a plain {@link RecoveryReportMessage}, which testifies to nothing. A node of release 0.1.0 sends that until it has a map. */
     public static TestifiedReportMessage read(RaftHeader header, Reader in) {
         return new TestifiedReportMessage(
                 RecoveryReportMessage.read(header, in),
