@@ -116,6 +116,7 @@ class StoredByReleasesTest extends ReleaseCase {
         driftwood().succeeds(salvage, "Nothing that was confirmed has been lost");
         check();
         driftwood().succeeds("finish-upgrade --dir cluster", IN_FORCE);
+        cluster().close();
     }
 
     private void checkAndFinish(String name) {
