@@ -20,6 +20,12 @@ runs, and `status` says so ([recovery-2](recovery-2.md)).
 While the cut lasts, each side's cycles may free what only the other side's past leads to. The same two histories show why. If A and B have
 burnt down, an object that only their lost writes led to is garbage, and C's side must free it (promise 4). It sees the same if they are cut off.
 
+**The safest default.** `--without` used to mean both "leave these out" and "these have stopped", and only the manual said the second. A salvage with a loss now
+also needs `--stopped` for each node that is left out and silent, and the refusal says why. One that answers needs no word, since it is frozen with the rest. Nor does a loopback
+address that refuses connections. Across a network a refusal was considered as proof too, but a firewall's `REJECT` looks the same, and that is just the cut that matters.
+With no loss no word is needed, since every group's majority then takes part. A wrong word still loses writes, so the bug stays open
+(`SalvageTest.silenceIsNotTakenToMeanThatANodeHasStopped`).
+
 **Tests.** `SalvageTest.whatTheOtherSideConfirmsAfterTheSalvageIsKept`, which is expected to fail. It takes the place of two in `ForcedApartTest`, which went with the command that they used.
 
 **Cost.** None.

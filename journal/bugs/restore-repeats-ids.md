@@ -1,6 +1,6 @@
 # restore-repeats-ids: a restored cluster gave new objects the ids of those made after the backup
 
-**Status.** Fixed, but for [restore-repeats-busy-ids](restore-repeats-busy-ids.md).
+**Status.** Fixed. What this fix missed is [restore-repeats-busy-ids](restore-repeats-busy-ids.md).
 
 **Found by** an independent check.
 

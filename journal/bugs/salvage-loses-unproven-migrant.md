@@ -18,6 +18,10 @@
 - `migrate` returned at the source's commit, before the destination had proof. It now waits for that, which costs a round trip and a write. At first it waited for the source to log the answer too, and that broke `PauseTest`'s bound on a slow network, by 41 ms. A second move's `UNPIN` waits for the birthplace, which may be down, so such a move sends a `PROVE` beside it. A move that has not returned can still be lost with its source, where the object was when the call began.
 - Any earlier object used to keep its slot. Now a program's own object moves aside, as if it had migrated within its shard, and the forwarder in its slot stands for both ids (`Relinker`, `ForwarderLayout`). The collector needs no new rule, since it marks by slot and follows every reference of a forwarder. The price is that each of the two keeps the other alive. The first version let the object that had moved aside block the next id that wanted its new slot, so it now moves again. One seed of 1,700 with foundings reaches this.
 
+**What limits the harm.** The id is lost, but the object is not freed: [a salvage holds](../salvage-hold.md) it. In cases 2 and 3 the copy knows its id, so its shard records the
+pair before it disowns the copy (`HoldState`), and the command lists it and gives it the root `salvaged/ID/COPY`, which outlasts the hold. In case 1 nothing shows that it is a copy, and
+`driftwood held` lists it as an orphan. The manual now says that an id belongs to its birthplace. A census that has not ended waits for the hold, which prolongs case 1.
+
 **What was rejected, from reading.**
 
 - To move every kind of object aside. Programs do not follow a forwarder to a collection's part, and a channel's cells are found by slot. A migrant's copy would leave a chain that no later move could shorten (T4).

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +33,7 @@ public final class Foundings {
     private Foundings() {}
 
     /** Waits for as long as it takes, since a large shard has to be copied twice. To interrupt it harms nothing. */
-    public static void await(Options options, PrintStream out) {
+    public static void await(Options options, PrintStream out) throws InterruptedException {
         FoundingReport report = awaitOpening(options, out);
         Ancestry ancestry = report.ancestry();
         if (!ancestry.hasLoss()) {
@@ -51,6 +52,9 @@ public final class Foundings {
                     heap, shard -> findings.doubts() > 0 || ancestry.mayHaveLostWrites(shard), damaged::add);
             if (damaged.isEmpty()) out.println("No map or list with a name is damaged.");
             damaged.forEach(each -> out.println(describe(each)));
+            try (Operator operator = Operator.connect(options)) {
+                out.println(new SalvageHold(operator, heap, new Types(Map.of())).rootStrandedAndReport());
+            }
         }
     }
 
@@ -88,8 +92,8 @@ public final class Foundings {
         if (ancestry.mayHaveLostWrites(Refs.DIRECTORY))
             out.println("The list of shards may have been out of date. Any shard that it lacked is lost.");
         if (ancestry.typesEra() == ancestry.era())
-            out.println("One of these keeps the named roots and the declared types. Whatever only a lost root led to is"
-                    + " garbage. A program that adds to an older type must call Schema.declareAfterRecovery(heap, "
+            out.println("One of these keeps the named roots and the declared types."
+                    + " A program that adds to an older type must call Schema.declareAfterRecovery(heap, "
                     + ancestry.typesEra() + ", ...) once.");
         out.println("Any transaction that a lost write was part of may have taken effect on its other shards alone.");
     }

@@ -1,10 +1,8 @@
 package io.driftwood.admin;
 
-import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
@@ -25,9 +23,6 @@ import java.util.stream.Collectors;
 
 /** An operator's side of protecting roots. Each method returns what to tell the operator. */
 public final class ProtectedRoots {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
-    private static final int POLL_MS = 100;
-
     private final Operator operator;
     private final Driftwood heap;
 
@@ -67,7 +62,7 @@ public final class ProtectedRoots {
                     + " former targets. Say which, by the reference that `driftwood roots` shows");
         long number = new SecureRandom().nextLong() | 1;
         byte[] ticket = TicketLayout.of(operator.status().cluster(), heap.rootShard(), number);
-        try (Scope scope = heap.scope(PATIENCE)) {
+        try (Scope scope = heap.scope(Leaders.PATIENCE)) {
             Ref present = scope.getRoot(name);
             if (present != null && !isProtected(status, name))
                 throw new CommandException("'" + name + "' is no longer protected, so what it points to now would be"
@@ -123,19 +118,8 @@ public final class ProtectedRoots {
                 .strip();
     }
 
-    /** The status may name a leader that has gone, and a repeat does no harm. */
     private RootsStatus ask(RootCommand command) throws InterruptedException {
-        for (long deadlineNs = System.nanoTime() + PATIENCE.toNanos(); ; Thread.sleep(POLL_MS)) {
-            try {
-                int shard = heap.rootShard();
-                String leader = Leaders.address(operator.status(), shard);
-                return RootsStatus.read(
-                        Reader.of(operator.askNode(leader, AdminCommand.ROOTS, "" + shard, command.word())));
-            } catch (CommandException | RefusedException | BadArgumentException e) {
-                boolean mayPass = !(e instanceof BadArgumentException)
-                        || String.valueOf(e.getMessage()).contains(AdminCommand.NOT_THE_LEADER);
-                if (!mayPass || System.nanoTime() - deadlineNs > 0) throw e;
-            }
-        }
+        return RootsStatus.read(
+                Reader.of(new Leaders(operator).ask(heap.rootShard(), AdminCommand.ROOTS, command.word())));
     }
 }

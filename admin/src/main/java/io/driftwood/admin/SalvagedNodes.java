@@ -5,8 +5,13 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
+import io.driftwood.transport.Address;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Reader;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +53,25 @@ public final class SalvagedNodes implements Salvage.Nodes {
             }
         });
         return answers;
+    }
+
+    /** Only on loopback does a refused connection come from the machine itself, and not from a firewall on the way. */
+    @Override
+    public boolean hasStopped(String address) {
+        try (Socket socket = new Socket()) {
+            InetSocketAddress target = Address.parse(address).resolve();
+            if (!target.isUnresolved() && target.getAddress().isLoopbackAddress()) socket.connect(target, POLL_MS);
+            return false;
+        } catch (IOException e) {
+            return e instanceof ConnectException;
+        }
+    }
+
+    @Override
+    public boolean speaks(String address, int protocol) {
+        return operator.nodeStatus(address).nodes().stream()
+                .anyMatch(node -> node.address().equals(address)
+                        && node.build().protocols().contains(protocol));
     }
 
     @Override

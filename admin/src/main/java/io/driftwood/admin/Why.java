@@ -35,6 +35,7 @@ public final class Why {
     private static final List<Referrer.Kind> LASTING_FIRST = List.of(
             Referrer.Kind.ROOT,
             Referrer.Kind.FORMER_ROOT,
+            Referrer.Kind.HOLD,
             Referrer.Kind.TICKET,
             Referrer.Kind.PROGRAM,
             Referrer.Kind.MIGRATION,
@@ -190,6 +191,7 @@ public final class Why {
                 switch (referrer.kind()) {
                     case ROOT -> "the named root \"" + referrer.name() + "\"";
                     case FORMER_ROOT -> "the protected root \"" + referrer.name() + "\", as a former target";
+                    case HOLD -> "a salvage's hold, until `driftwood release-held`";
                     case TICKET -> "a ticket that has not been redeemed";
                     case MIGRATION -> "a migration that is under way";
                     case TRANSACTION -> "a transaction that is under way";

@@ -2,6 +2,7 @@ package io.driftwood.cli;
 
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
+import io.driftwood.admin.GivenIds;
 import io.driftwood.admin.ObjectText;
 import io.driftwood.admin.StoredMap;
 import io.driftwood.admin.Table;
@@ -11,12 +12,15 @@ import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ObjectIds;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +35,7 @@ final class GetCommand implements Runnable {
             index = "0",
             arity = "0..1",
             paramLabel = "ROOT|REF",
-            description = "A root's name, or shard:slot:generation.")
+            description = "A root's name, or shard:slot:generation[@cluster].")
     private @Nullable String what;
 
     @Parameters(
@@ -54,13 +58,13 @@ final class GetCommand implements Runnable {
         String name = what;
         if (isRoot && isRef) throw new CommandException("give --root or --ref, not both");
         if (name == null) asProgram(GetCommand::listRoots);
-        else if (isRef || (!isRoot && isReference(name))) show(Refs.parse(name));
+        else if (isRef || (!isRoot && isReference(name))) show(map -> GivenIds.resolve(name, map));
         else asProgram(scope -> showRoot(scope, name));
     }
 
     /** A root may be named for a time of day, such as 12:30:15. */
     private boolean isReference(String name) {
-        if (!name.matches("\\d+:\\d+:\\d+")) return false;
+        if (!GivenIds.looksLikeOne(name)) return false;
         try (Driftwood heap = cluster.visit();
                 Scope scope = heap.scope()) {
             if (scope.getRoot(name) != null)
@@ -102,15 +106,18 @@ final class GetCommand implements Runnable {
     private void showRoot(Scope scope, String name) {
         Ref target = scope.getRoot(name);
         if (target == null) throw new CommandException("there is no root named '" + name + "'");
-        show(target.id());
+        show(_ -> target.id());
     }
 
-    private void show(long ref) {
+    private void show(ToLongFunction<ClusterMap> target) {
         try (Operator operator = Operator.connect(cluster.options())) {
+            ClusterMap map = GivenIds.anyMap(operator);
+            long ref = target.applyAsLong(map);
             long shown = key.isEmpty() ? ref : new StoredMap(operator, operator.status(), ref).lookUp(key);
             if (!key.isEmpty() && shown == Refs.NULL)
                 throw new CommandException("the map has no key '" + String.join(" ", key) + "'");
             System.out.print(ObjectText.of(operator, new Types(cluster), shown));
+            System.out.println("Its id is " + ObjectIds.format(ObjectIds.clusterOf(shown, map), shown) + ".");
         }
     }
 }

@@ -7,6 +7,8 @@ import io.driftwood.admin.SalvagedNodes;
 import io.driftwood.client.Operator;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.salvage.Assessment;
+import io.driftwood.salvage.OperatorsWord;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import java.security.SecureRandom;
@@ -44,6 +46,23 @@ final class SalvageCommand implements Callable<Integer> {
     private Set<String> without = new HashSet<>();
 
     @Option(
+            names = "--stopped",
+            paramLabel = "NODE",
+            split = ",",
+            description = "Your word that these of them have stopped, and are not merely cut off.")
+    private Set<String> stopped = new HashSet<>();
+
+    @Option(
+            names = "--finish-upgrade",
+            description = "If an upgrade is not finished: finishes it, so that what a loss orphans can be held.")
+    private boolean finishesUpgrade;
+
+    @Option(
+            names = "--no-hold",
+            description = "If an upgrade is not finished: leaves it so, and FREES what a loss orphans.")
+    private boolean isWithoutHold;
+
+    @Option(
             names = "--add",
             paramLabel = "HOST:PORT",
             split = ",",
@@ -72,14 +91,14 @@ final class SalvageCommand implements Callable<Integer> {
     private Duration patience = Duration.ofMinutes(10);
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         if (cancel == (name != null)) throw new CommandException("give either --cluster NEW-NAME or --cancel");
         if (name != null) NodeSettings.checkClusterName(name);
         List<String> seeds =
                 Stream.concat(cluster.seeds().stream(), added.stream()).toList();
         try (Operator operator = Operator.connect(cluster.options().deadline(ANSWER))) {
             var salvage = new Salvage(
-                    new SalvagedNodes(operator, patience), seeds, without, new SecureRandom(), System.out::println);
+                    new SalvagedNodes(operator, patience), seeds, word(), new SecureRandom(), System.out::println);
             if (name == null)
                 System.out.println("No salvage is under way. Nodes that were thawed: " + salvage.cancel() + ".");
             else if (force) run(salvage, name);
@@ -88,6 +107,13 @@ final class SalvageCommand implements Callable<Integer> {
             throw new CommandException(String.valueOf(e.getMessage()));
         }
         return 0;
+    }
+
+    private OperatorsWord word() {
+        if (finishesUpgrade && isWithoutHold)
+            throw new CommandException("give --finish-upgrade or --no-hold, not both");
+        OldProtocol choice = finishesUpgrade ? OldProtocol.FINISH_UPGRADE : OldProtocol.REFUSE;
+        return new OperatorsWord(without, stopped, isWithoutHold ? OldProtocol.NO_HOLD : choice);
     }
 
     private static void preview(Salvage salvage, String newName) {
@@ -99,13 +125,14 @@ final class SalvageCommand implements Callable<Integer> {
         }
         assessment.describe().forEach(System.out::println);
         System.out.println("Every program would have to be restarted.");
+        assessment.questions().forEach(System.out::println);
         String losses =
                 assessment.losses().keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
         System.out.println("Nothing has been done yet. To do it, add: --force"
                 + (losses.isEmpty() ? "" : " --accept-loss " + losses));
     }
 
-    private void run(Salvage salvage, String newName) {
+    private void run(Salvage salvage, String newName) throws InterruptedException {
         Salvage.Result successor = salvage.run(newName, accepted);
         Foundings.await(ClusterOptions.options(successor.nodes(), cluster.credentials()), System.out);
         System.out.println("The cluster is now '" + successor.name()

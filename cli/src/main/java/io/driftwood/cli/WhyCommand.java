@@ -1,12 +1,12 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.GivenIds;
 import io.driftwood.admin.Types;
 import io.driftwood.admin.Why;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Refs;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 final class WhyCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    @Parameters(paramLabel = "REF", description = "The object, as shard:slot:generation.")
+    @Parameters(paramLabel = "REF", description = "The object, as shard:slot:generation[@cluster].")
     private String text = "";
 
     @Mixin
@@ -25,8 +25,8 @@ final class WhyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        long ref = Refs.parse(text);
         try (Operator operator = Operator.connect(cluster.options().deadline(PATIENCE))) {
+            long ref = GivenIds.resolve(text, GivenIds.anyMap(operator));
             System.out.println(new Why(operator, afterFreshReports(operator), new Types(cluster)).explain(ref));
             return 0;
         }

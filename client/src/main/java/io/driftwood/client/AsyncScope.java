@@ -4,6 +4,7 @@ import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.channels.LeaseTerms;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectIds;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
@@ -272,7 +273,21 @@ public final class AsyncScope {
         return start(object, promise, () -> program.locate(object.id, deadlineNs, promise.after(this::location)));
     }
 
+    public CompletableFuture<Boolean> exists(ObjectId id) {
+        String objection = ObjectIds.objectionTo(id.cluster(), id.id(), engine.topology().map);
+        if (objection != null) throw new BadArgumentException(objection);
+        return existsHere(id.id());
+    }
+
     public CompletableFuture<Boolean> exists(long id) {
+        String objection = ObjectIds.objectionToBare(id, engine.topology().map);
+        if (objection != null)
+            throw new BadArgumentException(
+                    objection + ". Use ref.objectId(), or heap.objectId(id) if you know that the id is this cluster's");
+        return existsHere(id);
+    }
+
+    private CompletableFuture<Boolean> existsHere(long id) {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
         if (engine.topology().map.isOfLostShard(id)) return CompletableFuture.completedFuture(false);

@@ -193,6 +193,11 @@ public final class Driftwood implements AutoCloseable {
         return engine().nodeOf(shard);
     }
 
+    /** Adds this cluster to an id that is known to be its own, such as one from {@link View#getId}. */
+    public ObjectId objectId(long id) {
+        return engine().topology().objectId(id);
+    }
+
     /** For {@code Schema}, and not for programs: the shard that keeps the named roots. */
     public int rootShard() {
         return engine().topology().rootShard;

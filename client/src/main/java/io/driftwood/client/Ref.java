@@ -32,10 +32,18 @@ public final class Ref {
         this.id = id;
     }
 
-    /** Names the object for all its life, through every migration, and never names another. It keeps nothing alive. */
+    /**
+     * Names the object for all its life, through every migration, and never names another in this cluster. It keeps nothing alive.
+     * To keep an id outside the heap, use {@link #objectId}.
+     */
     public long id() {
         if (isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
         return id;
+    }
+
+    /** Its {@link #id} together with its cluster's, so that a cluster which is restored from a backup can't mistake it. */
+    public ObjectId objectId() {
+        return owner.engine.topology().objectId(id());
     }
 
     /** The shard that the object was born on. It is still there unless it has migrated: see {@link Scope#locate}. */

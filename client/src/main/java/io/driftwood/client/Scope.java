@@ -277,7 +277,20 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().locate(object));
     }
 
-    /** Whether the object with this {@link Ref#id} has yet to be collected. Asking does not keep it alive. */
+    /**
+     * Whether the object has yet to be collected. Asking does not keep it alive.
+     *
+     * @throws BadArgumentException if the id is another cluster's, such as the one that this was restored from
+     */
+    public boolean exists(ObjectId id) {
+        return engine.await(blocking().exists(id));
+    }
+
+    /**
+     * The same for a {@link Ref#id}.
+     *
+     * @throws BadArgumentException if this cluster was restored from a backup, since it can't tell whose id that is
+     */
     public boolean exists(long id) {
         return engine.await(blocking().exists(id));
     }

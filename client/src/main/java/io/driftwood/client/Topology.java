@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Fullness;
+import io.driftwood.wire.ObjectIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,6 +46,10 @@ final class Topology {
                 .map(node -> new Node(
                         node.id(), node.address(), node.host(), List.copyOf(led.getOrDefault(node.id(), List.of()))))
                 .toList();
+    }
+
+    ObjectId objectId(long id) {
+        return new ObjectId(ObjectIds.clusterOf(id, map), id);
     }
 
     boolean isRoomOnlyElsewhere(int shard) {

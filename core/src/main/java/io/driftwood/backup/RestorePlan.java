@@ -64,7 +64,8 @@ public record RestorePlan(Manifest manifest, FoundingPlan founding) {
                 .withShards(shards, manifest.map().highestShard());
         return new RestorePlan(
                 manifest,
-                FoundingPlan.draw(name, places, Set.of(), sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random));
+                FoundingPlan.draw(name, places, Set.of(), sources, Set.of(), FoundingPlan.OtherCopies.DELETE, random)
+                        .asRestore());
     }
 
     /** Of the new cluster. */

@@ -74,6 +74,8 @@ public record AdminRequest(
         return command == AdminCommand.REFERRERS
                 || command == AdminCommand.ROOTS
                 || command == AdminCommand.OBJECT
+                || command == AdminCommand.HELD
+                || command == AdminCommand.HELD_TICKET
                 || (command == AdminCommand.BACKUP && !arguments.isEmpty());
     }
 

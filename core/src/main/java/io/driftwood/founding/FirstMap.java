@@ -5,7 +5,9 @@ import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ObjectIds;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import io.driftwood.wire.Site;
 import io.driftwood.wire.VersionRange;
 import java.util.ArrayList;
@@ -120,9 +122,20 @@ final class FirstMap {
                         List.copyOf(groups.tailMap(Refs.DIRECTORY + 1).values()),
                         Math.max(former.highestShard(), groups.lastKey()));
         // A backup may be older than any version that is still spoken. Its shards then switch as the founding begins.
-        return map.withAncestry(ancestry(map.rootShard()))
+        Ancestry ancestry = ancestry(map.rootShard());
+        return map.withAncestry(ancestry.with(salvages(ancestry)))
                 .withProtocol(Math.max(VersionRange.SPOKEN.oldest(), former.protocol()))
-                .withFormer(true);
+                .withFormer(former.isRestored());
+    }
+
+    /** A loss begins a hold (H10), and objects keep their ids (H11). */
+    private Salvages salvages(Ancestry next) {
+        if (former.protocol() < Salvages.SINCE_PROTOCOL) return Salvages.NONE;
+        long[] eraClusters = IntStream.rangeClosed(0, former.ancestry().era())
+                .mapToLong(era -> ObjectIds.clusterOfEra(era, former))
+                .toArray();
+        Salvages.Hold inherited = former.ancestry().salvages().hold();
+        return new Salvages(next.hasLoss() ? Salvages.Hold.UNCOUNTED : inherited, eraClusters);
     }
 
     private Ancestry ancestry(int rootShard) {

@@ -9,7 +9,9 @@ import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.FoundingReport;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.Salvages.Hold;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.HoldingMessage;
 import io.driftwood.wire.message.StepDoneMessage;
 import io.driftwood.wire.message.StepMessage;
 import java.util.TreeMap;
@@ -29,6 +31,9 @@ public final class FoundingDriver {
 
         void advance(FoundingProgress next, Runnable done);
 
+        /** H10: commits a map that says how much is held. */
+        void count(Hold hold, Runnable done);
+
         /** Commits a map whose founding has ended. */
         void open(int typesInUse, Runnable done);
     }
@@ -39,6 +44,9 @@ public final class FoundingDriver {
 
     /** The findings of the shards that have finished the current step. */
     private final TreeMap<Integer, Findings> finished = new TreeMap<>();
+
+    /** What each shard holds, until the map has the sum. */
+    private final TreeMap<Integer, Hold> holds = new TreeMap<>();
 
     private long nextAskNs;
     private boolean isCommitting;
@@ -57,6 +65,8 @@ public final class FoundingDriver {
         if (progress.phase() == FoundingPhase.OPEN) {
             isCommitting = true;
             directory.open(progress.findings().typesInUse(), () -> LOG.info("The cluster has been founded"));
+        } else if (waitingFor.length == 0 && !holds.isEmpty()) {
+            countHolds();
         } else if (waitingFor.length == 0) {
             advance(next(progress));
         } else if (loop.nanoTime() - nextAskNs >= 0) {
@@ -75,6 +85,21 @@ public final class FoundingDriver {
 
     public void finished(StepDoneMessage done) {
         if (!isCommitting && done.step() == directory.progress().step()) finished.put(done.shard(), done.findings());
+    }
+
+    public void holding(HoldingMessage message) {
+        StepDoneMessage done = message.done();
+        if (isCommitting || done.step() != directory.progress().step() || finished.containsKey(done.shard())) return;
+        holds.put(done.shard(), message.hold());
+        finished(done);
+    }
+
+    private void countHolds() {
+        isCommitting = true;
+        directory.count(holds.values().stream().reduce(Hold.NONE, Hold::plus), () -> {
+            holds.clear();
+            isCommitting = false;
+        });
     }
 
     private FoundingProgress next(FoundingProgress now) {

@@ -2,11 +2,13 @@ package io.driftwood.founding;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Salvages;
 import io.driftwood.wire.Writer;
 import java.util.Collection;
 import java.util.List;
@@ -108,6 +110,18 @@ public record FoundingPlan(
         ClusterMap without = map.withNodes(present, map.highestNode());
         return new FoundingPlan(
                 name, new ClusterIdentity(identity.secret(), without), new int[0], sources, otherCopies);
+    }
+
+    /**
+     * The same plan for copies of a cluster that may have gone on since. The new cluster takes none of that one's ids (H11), and its
+     * new shards skip generations too (H9).
+     */
+    public FoundingPlan asRestore() {
+        Ancestry ancestry = map().ancestry();
+        ClusterMap restored = map().withAncestry(
+                        ancestry.with(new Salvages(ancestry.salvages().hold(), new long[0])))
+                .withFormer(true);
+        return new FoundingPlan(name, new ClusterIdentity(identity.secret(), restored), absent, sources, otherCopies);
     }
 
     /** Switches a node: once this is durable, it founds the new cluster when it next starts, and never again runs the former. */

@@ -24,6 +24,8 @@
  *       numbers in use (H8), and lets programs join and cycles run.
  * </ol>
  *
+ * <p>A loss also begins a hold on all that is left (H10), which each shard logs before it finishes the last step.
+ *
  * <p>A reference from an earlier era that names no object is <em>lost</em>. Nothing is kept for it: its era says so, for ever.
  */
 package io.driftwood.founding;

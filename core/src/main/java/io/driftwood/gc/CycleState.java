@@ -26,6 +26,7 @@ public final class CycleState {
     private static final int MAX_PREPARED_ROOM = 2 << 20;
 
     private final Heap heap;
+    private final HeldObjects held;
     private int maxRemoteSatb;
 
     private long cycle;
@@ -73,11 +74,17 @@ public final class CycleState {
 
     public CycleState(Heap heap, int maxRemoteSatb) {
         this.heap = heap;
+        this.held = new HeldObjects(heap);
         this.maxRemoteSatb = maxRemoteSatb;
     }
 
     public void boundRemoteSatb(int most) {
         maxRemoteSatb = most;
+    }
+
+    /** The shard writes it apart from the rest, since it came with a later version. */
+    public HeldObjects held() {
+        return held;
     }
 
     public long cycle() {
@@ -227,6 +234,7 @@ public final class CycleState {
         check(start.cycle() > cycle, "G7: cycles only go forward");
         end(Phase.BARRIER_ON);
         cycle = start.cycle();
+        held.onBarrierOn();
         present = new BitSet();
         for (int shard : start.shards()) present.set(shard);
         OutageBoundary given = start.boundary();

@@ -52,6 +52,11 @@ public final class Adoption {
         heap.allocated++;
     }
 
+    /** H10: the slots of a word whose objects were made before the latest loss. */
+    public long ofEarlierEras(int word) {
+        return slots.ofEarlierEras(word);
+    }
+
     /** H9: passes over the references that the former cluster may have given out since this state of its heap. */
     public void skipGenerations(long luck) {
         slots.skipGenerations(luck);

@@ -200,7 +200,7 @@ final class HeapRecords {
         if (!cells.hasAny(word)) cells.rebuild(word, Cells.NO_ROOM);
         long address = cells.place(slot, generation, room);
         if (room != Cells.NO_ROOM) StoredImages.put(address, room, image, at, size);
-        slots.occupy(word, 1L << slot);
+        slots.restore(slot, generation);
         tally.add(word, 1L << slot, isBlank ? 1L << slot : 0, room);
     }
 

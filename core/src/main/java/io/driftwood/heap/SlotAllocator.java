@@ -33,6 +33,9 @@ final class SlotAllocator {
 
     final Bitmap live = new Bitmap();
 
+    /** The live slots whose objects are of earlier eras. It follows from their generations, so a checkpoint does not have it. */
+    private Bitmap ofEarlierEras = new Bitmap();
+
     private final Words words;
     private final IntConsumer beforeOpening;
 
@@ -94,8 +97,23 @@ final class SlotAllocator {
     void raiseBaseGeneration(int generation) {
         if (generation >>> Refs.GENERATION_BITS != 0) throw new MalformedException("a generation of " + generation);
         if (generation <= baseGeneration) return;
+        if (isOfEarlierEra(baseGeneration, generation)) ofEarlierEras = live.snapshot();
         baseGeneration = generation;
         Arrays.fill(fresh, 0);
+    }
+
+    private static boolean isOfEarlierEra(int generation, int other) {
+        return generation >>> Refs.COUNT_BITS < other >>> Refs.COUNT_BITS;
+    }
+
+    long ofEarlierEras(int word) {
+        return ofEarlierEras.word(word);
+    }
+
+    /** As {@link #occupy}, for an object that has had this generation elsewhere. */
+    void restore(int slot, int generation) {
+        occupy(slot >>> 6, 1L << slot);
+        if (isOfEarlierEra(generation, baseGeneration)) ofEarlierEras.set(slot);
     }
 
     /**
@@ -193,6 +211,7 @@ final class SlotAllocator {
 
     void vacate(int word, long bits) {
         live.clearAll(word, bits);
+        ofEarlierEras.clearAll(word, bits);
         if (bits != 0 && live.word(word) == 0) occupiedWords--;
         liveCount -= Long.bitCount(bits);
         file(word);

@@ -178,6 +178,7 @@ public final class Backup {
                 .map(NodeEntry::id)
                 .filter(id -> !byNode.containsKey(id))
                 .collect(Collectors.toSet());
-        return FoundingPlan.draw(name, map, absent, found, Set.of(), FoundingPlan.OtherCopies.KEEP, random);
+        return FoundingPlan.draw(name, map, absent, found, Set.of(), FoundingPlan.OtherCopies.KEEP, random)
+                .asRestore();
     }
 }

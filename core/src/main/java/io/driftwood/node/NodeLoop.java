@@ -253,6 +253,16 @@ final class NodeLoop implements LoopView {
                         request::refuse);
                 return;
             }
+            if (request.command() == AdminCommand.HELD) {
+                shard.showHeld(Integer.parseInt(request.argument(1)), page -> request.answer(page::write));
+                return;
+            }
+            if (request.command() == AdminCommand.HELD_TICKET) {
+                long number = Long.parseLong(request.argument(2));
+                shard.issueHeldTicket(
+                        Refs.parse(request.argument(1)), number, () -> request.answerText(""), request::refuse);
+                return;
+            }
             long[] targets =
                     request.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
             if (request.command() == AdminCommand.OBJECT) showObject(request, shard, targets);

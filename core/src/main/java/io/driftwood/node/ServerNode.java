@@ -38,6 +38,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.GetMapMessage;
+import io.driftwood.wire.message.HoldingMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.StepDoneMessage;
@@ -276,6 +277,10 @@ public final class ServerNode implements Actor {
             case CYCLE -> {
                 BroadcastTree tree = membership.broadcastTree();
                 if (tree != null) tree.receive(from, body);
+            }
+            case HOLDING -> {
+                Coordinator coordinator = membership.coordinator();
+                if (coordinator != null) coordinator.founding().holding(HoldingMessage.read(body));
             }
             case STEP_DONE -> {
                 Coordinator coordinator = membership.coordinator();

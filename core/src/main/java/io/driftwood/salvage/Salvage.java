@@ -3,8 +3,11 @@ package io.driftwood.salvage;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.founding.FoundingPlan;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Salvages;
+import io.driftwood.wire.VersionRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +33,16 @@ public final class Salvage {
 
         /** Waits a moment before the nodes are asked again. False if the operator's patience has run out. */
         boolean pause();
+
+        /** Whether it is certain that no process is at this address. Across a network it never is. */
+        default boolean hasStopped(String address) {
+            return false;
+        }
+
+        /** Whether the node at this address, which has answered, speaks that version of the protocol. */
+        default boolean speaks(String address, int protocol) {
+            return VersionRange.SPOKEN.contains(protocol);
+        }
     }
 
     /** The new cluster, and the addresses of some of its nodes. The seeds will not do, since they may be of another cluster by now. */
@@ -41,19 +54,18 @@ public final class Salvage {
 
     private final Nodes nodes;
     private final List<String> seeds;
-    private final Set<String> without;
+    private final OperatorsWord word;
     private final RandomGenerator random;
     private final Consumer<String> progress;
 
     /**
      * @param seeds the addresses to begin with. A node among them that is set up for the cluster takes part, even if it is not listed
-     * @param without the ids or addresses of the listed nodes that take no part
      */
     public Salvage(
-            Nodes nodes, List<String> seeds, Set<String> without, RandomGenerator random, Consumer<String> progress) {
+            Nodes nodes, List<String> seeds, OperatorsWord word, RandomGenerator random, Consumer<String> progress) {
         this.nodes = nodes;
         this.seeds = List.copyOf(seeds);
-        this.without = new TreeSet<>(without);
+        this.word = word;
         this.random = random;
         this.progress = progress;
     }
@@ -196,15 +208,18 @@ public final class Salvage {
     /** No node is ever left out for being silent. It may be only cut off, and be confirming writes that would then be lost. */
     private Assessment assess(Respondents survey, String name) {
         ClusterMap map = survey.latestMap();
-        for (String each : without) {
-            if (map.nodes().stream()
-                    .noneMatch(node -> each.equals(node.address()) || each.equals(String.valueOf(node.id()))))
+        for (String each : new TreeSet<>(word.without())) {
+            if (map.nodes().stream().noneMatch(node -> OperatorsWord.names(Set.of(each), node)))
                 throw new SalvageException("the cluster lists no node '" + each + "'. Give its id or its address");
         }
         List<Standing> parties = survey.members().stream()
                 .filter(each -> !isLeftOut(map.nodeAt(each.address())))
                 .toList();
-        Assessment assessment = Assessment.of(map, parties);
+        List<NodeEntry> mayRun = map.nodes().stream()
+                .filter(node -> word.leavesOut(node) && !survey.answers().containsKey(node.address()))
+                .filter(node -> !word.hasStopped(node) && !nodes.hasStopped(node.address()))
+                .toList();
+        Assessment assessment = Assessment.of(map, parties, mayRun, word.oldProtocol());
         List<NodeEntry> silent =
                 assessment.absent().stream().filter(node -> !isLeftOut(node)).toList();
         if (!silent.isEmpty())
@@ -216,19 +231,37 @@ public final class Salvage {
                     + assessment.absent().stream()
                             .map(node -> String.valueOf(node.id()))
                             .collect(Collectors.joining(",")));
+        if (word.oldProtocol() == OldProtocol.NO_HOLD && map.protocol() >= Salvages.SINCE_PROTOCOL)
+            throw new SalvageException(
+                    "--no-hold is only for a cluster whose upgrade is not finished. To end a hold, run"
+                            + " `driftwood release-held` afterwards");
+        if (assessment.finishesUpgrade()) refuseEarlierReleases(parties);
         var _ = assessment.plan(name, random); // So that what can't be done is refused before any node is frozen.
         return assessment;
     }
 
+    private void refuseEarlierReleases(List<Standing> parties) {
+        List<String> earlier = addresses(parties).stream()
+                .filter(address -> !nodes.speaks(address, Salvages.SINCE_PROTOCOL))
+                .toList();
+        if (!earlier.isEmpty())
+            throw new SalvageException(
+                    "the nodes at " + earlier + " run an earlier release, so the upgrade can't be finished."
+                            + " Restart them on this one, or give --no-hold");
+    }
+
     private boolean isLeftOut(@Nullable NodeEntry node) {
-        return node != null && (without.contains(node.address()) || without.contains(String.valueOf(node.id())));
+        return node != null && word.leavesOut(node);
     }
 
     private static void refuseUnaccepted(Assessment assessment, Set<Integer> accepted, String state) {
-        if (accepted.containsAll(assessment.losses().keySet())) return;
-        throw new SalvageException(state + ", since this loss has not been accepted:\n"
-                + String.join("\n", assessment.describe()) + "\nTo accept it, add --accept-loss "
-                + assessment.losses().keySet().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        if (!accepted.containsAll(assessment.losses().keySet()))
+            throw new SalvageException(state + ", since this loss has not been accepted:\n"
+                    + String.join("\n", assessment.describe()) + "\nTo accept it, add --accept-loss "
+                    + assessment.losses().keySet().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        if (!assessment.questions().isEmpty())
+            throw new SalvageException(
+                    state + ", since it needs your word:\n" + String.join("\n", assessment.questions()));
     }
 
     /** Those that are left out are frozen too, if they answer, so that they confirm no more writes. */

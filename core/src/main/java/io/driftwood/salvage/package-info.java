@@ -9,7 +9,7 @@
  * <ol>
  *   <li><b>Survey.</b> The command asks every listed node how it stands. Each must answer, or be named by the operator. An
  *       {@link io.driftwood.salvage.Assessment} says which groups can't be proved to have every confirmed write, and the operator
- *       must accept each of those.
+ *       must accept each of those. With a loss, the operator must also say that the silent nodes have stopped.
  *   <li><b>Freeze.</b> Every node that answers saves that it is frozen, under a new ballot, and restarts. From then on it neither
  *       serves nor replicates, so the logs that it reports are on its disk and stay as they are. It takes no order of an earlier ballot.
  *   <li><b>Plan.</b> The command assesses the frozen logs again, and draws one {@link io.driftwood.founding.FoundingPlan}. Every
@@ -17,6 +17,7 @@
  *   <li><b>Switch.</b> Once all have saved it, the plan binds, and each node is told to carry it out. A command that finds it on all
  *       of them, or finds one that has switched, only finishes it. A node that has the plan and hears from the new cluster switches too.
  *   <li><b>Found.</b> The nodes restart as the new cluster, and found it as they would after a restore.
+ *   <li><b>Hold.</b> After a loss, every object that is left is a root until an operator releases it (H10).
  *   <li><b>Latecomers.</b> A node of the former cluster that hears from the new one, once that has opened, stops at once. Its files
  *       are moved into a directory of their own, which nothing deletes, and it joins as an empty node.
  * </ol>

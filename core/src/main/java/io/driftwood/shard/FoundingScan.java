@@ -6,6 +6,7 @@ import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Findings;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.ObjectLayout;
@@ -219,9 +220,27 @@ final class FoundingScan {
         token = 0;
     }
 
+    /** T7: where the birthplace has lost nothing, a copy that it refuses is only garbage. Returns false if the log has no room. */
+    private boolean proposeStranded() {
+        ClusterMap map = routes.map();
+        if (!isRelinking() || !map.ancestry().isHolding() || !state.canHold()) return true;
+        long[] stranded = toPrune.longStream()
+                .filter(copy -> {
+                    int birthplace = Refs.shard(heap.origin(Refs.slot(copy)));
+                    return !isOpen(birthplace) || map.ancestry().mayHaveLostWrites(birthplace);
+                })
+                .toArray();
+        return stranded.length == 0
+                || log.add(
+                        RecordKind.STRAND,
+                        Reader.of(new Writer().longs(stranded).toArray()),
+                        Priority.SYSTEM);
+    }
+
     private boolean proposePruning() {
         byte[] body = new Writer().longs(toPrune.toLongArray()).toArray();
-        if (!log.add(isPruning() ? RecordKind.PRUNE : RecordKind.DISOWN, Reader.of(body), Priority.SYSTEM)) {
+        RecordKind kind = isPruning() ? RecordKind.PRUNE : RecordKind.DISOWN;
+        if (!proposeStranded() || !log.add(kind, Reader.of(body), Priority.SYSTEM)) {
             alarm.ringWithin(resendNs, loop.nanoTime());
             return false;
         }

@@ -8,10 +8,13 @@ import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Findings;
 import io.driftwood.wire.Findings.Doubt;
+import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.HoldingMessage;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
 import io.driftwood.wire.message.RelinkMessage;
@@ -61,9 +64,16 @@ final class FoundingSteps {
         if (!map().ancestry().isFounding()) return;
         if (asked.step() > step()) propose(asked);
         Findings findings = asked.step() == step() ? findings(asked) : null;
-        if (findings != null)
-            from.send(new StepDoneMessage(state.heap.shard(), asked.step(), findings)
-                    .frame(new Writer(), Refs.DIRECTORY));
+        if (findings == null) return;
+        var done = new StepDoneMessage(state.heap.shard(), asked.step(), findings);
+        Ancestry ancestry = map().ancestry();
+        if (asked.phase() != FoundingPhase.SURVEY || !ancestry.hasLoss() || !ancestry.isHolding()) {
+            from.send(done.frame(new Writer(), Refs.DIRECTORY));
+        } else if (!state.collector.held().wouldChange(ancestry.era(), true)) {
+            // H10: cycles begin after this step, so the hold must be in the log by now.
+            var hold = new Salvages.Hold(true, state.heap.objects(), state.heap.bytes());
+            from.send(new HoldingMessage(done, hold).frame(new Writer(), Refs.DIRECTORY));
+        }
     }
 
     private void propose(StepMessage asked) {

@@ -57,6 +57,8 @@ final class MigrantCensus {
 
     void endTurn() {
         if (!state.forwarders.needsCensus || isPassing || hasEnded) return;
+        // H10: a hold keeps those second forwarders too.
+        if (state.collector.held().hasEffect()) return;
         if (!hasBegun) {
             hasBegun = true;
             lastAwaitedMove = state.outgoing.started();

@@ -41,6 +41,12 @@ enum RecordKind implements Coded {
     DISOWN(41),
     /** A list of the copies whose moves a founding has proved, by finding a forwarder to each. */
     FORWARDED(42),
+    /** {@code era:u8 isOn:bool}: the hold of that era's salvage begins or ends (H10). This and the next two are from version 11. */
+    HOLD(43),
+    /** A list of the copies that are about to be disowned, and whose birthplaces may have lost writes. */
+    STRAND(44),
+    /** {@code ref:i64 number:i64}: an operator's ticket for a held object. */
+    HELD_TICKET(45),
     /** The body of a CENSUS frame, at the shard that it was sent to. */
     CENSUS(50),
     /** Every copy that this shard's forwarders lead to has its id. */

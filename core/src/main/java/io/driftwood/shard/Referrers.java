@@ -78,6 +78,11 @@ final class Referrers {
         state.incoming.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.outbox.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
         state.participant.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
+        // One is enough, and each would take the place of a path to a named root.
+        Arrays.stream(targets)
+                .filter(state.collector.held()::holds)
+                .limit(1)
+                .forEach(ref -> offer(ref, Referrer.Kind.HOLD, 0, ""));
         reports.forEach((program, held) -> {
             if (state.collector.isFenced(program)) return;
             for (long[] refs : held) for (long ref : refs) offer(ref, Referrer.Kind.PROGRAM, program, "");

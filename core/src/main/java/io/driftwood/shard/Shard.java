@@ -17,6 +17,7 @@ import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Forwardings;
+import io.driftwood.wire.HeldPage;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
@@ -128,6 +129,17 @@ public final class Shard implements StateMachine {
         else if (leader != null) leader.command(command, answer, refusal);
     }
 
+    /** H10: gives an operator a page of the graph. A member that does not lead never answers. */
+    public void showHeld(int page, Consumer<HeldPage> answer) {
+        if (page < HeldPage.FIRST) throw new IllegalArgumentException("There is no page " + page + ".");
+        whenConfirmed(term -> answer.accept(term.hold.page(page)));
+    }
+
+    /** H10: lets an operator's program have a held object. A member that does not lead never answers. */
+    public void issueHeldTicket(long target, long number, Runnable done, Consumer<String> refusal) {
+        if (leader != null) leader.hold.issueTicket(target, number, done, refusal);
+    }
+
     private boolean isBlank(long ref) {
         return state.heap.type(Refs.slot(ref)) == ObjectLayout.BLANK;
     }
@@ -236,6 +248,9 @@ public final class Shard implements StateMachine {
             case CENSUS -> state.incoming.applyCensus(CensusMessage.read(record).forwarders());
             case CENSUS_ENDED -> state.forwarders.needsCensus = false;
             case ADDED -> FoundingState.added(record.i64(), state);
+            case HOLD -> state.hold.set(record);
+            case STRAND -> state.hold.strand(record);
+            case HELD_TICKET -> state.hold.issueTicket(record, state.clockMs);
             case DISOWN -> state.founding.disown(record, state);
             case PRUNE -> state.founding.prune(record, state);
             case RESOLVED -> {
@@ -361,6 +376,11 @@ public final class Shard implements StateMachine {
         return state.collector.stats(requests(), interpreter.refusedAllocations());
     }
 
+    /** H10: whether a salvage's hold keeps anything here, if only until the latest cycle has ended. */
+    public boolean isHolding() {
+        return state.collector.held().hasEffect();
+    }
+
     public boolean hasClaims() {
         return !state.claims.isEmpty();
     }
@@ -377,7 +397,8 @@ public final class Shard implements StateMachine {
 
     /** T7. The latest version whose promises hold for all of its objects. Until a census has ended, a salvage may lose a migrant. */
     public int completedProtocol() {
-        return state.forwarders.needsCensus ? VersionRange.FIRST : state.protocol;
+        // H10: a census can't begin under a hold, which keeps the migrants meanwhile.
+        return state.forwarders.needsCensus && !isHolding() ? VersionRange.FIRST : state.protocol;
     }
 
     public ShardTimes times() {

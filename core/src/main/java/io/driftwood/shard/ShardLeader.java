@@ -89,6 +89,7 @@ final class ShardLeader {
     final LeaderCollector collector;
     final RequestHandler handler;
     final RootChangeLogger rootChanges;
+    final HoldKeeper hold;
 
     ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context, ShardTimes times) {
         this.state = state;
@@ -116,6 +117,7 @@ final class ShardLeader {
 
         this.founding = new FoundingSteps(state, log, context);
         this.census = new MigrantCensus(state, log, context);
+        this.hold = new HoldKeeper(state, log, routes);
         this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
@@ -237,6 +239,7 @@ final class ShardLeader {
         arrivals.endTurn();
         deliveries.endTurn();
         lockMonitor.endTurn();
+        hold.endTurn();
         census.endTurn();
         if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());
         log.flush();

@@ -24,6 +24,7 @@ import io.driftwood.shard.commit.TransactionHome;
 import io.driftwood.shard.commit.TransactionParticipant;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import io.driftwood.wire.VersionRange;
 import java.nio.LongBuffer;
 import java.util.function.Consumer;
@@ -54,6 +55,7 @@ final class ShardState implements RootProvider {
     final ShardParts parts;
     final TableSpace space = new TableSpace(this::bytesOf);
     final FoundingState founding = new FoundingState();
+    final HoldState hold;
 
     private final GapAllowance gaps = new GapAllowance();
     private final ShardObserver observer;
@@ -93,6 +95,7 @@ final class ShardState implements RootProvider {
         outbox = new Outbox(collector);
         home = new TransactionHome(collector, outbox);
         participant = new TransactionParticipant(parts);
+        hold = new HoldState(heap, pins, collector.held());
     }
 
     void applyHeader(Reader entry) {
@@ -135,6 +138,11 @@ final class ShardState implements RootProvider {
     /** T7 began with this version. */
     boolean copiesHaveIds() {
         return protocol >= 10;
+    }
+
+    /** H10 began with this version. */
+    boolean canHold() {
+        return protocol >= Salvages.SINCE_PROTOCOL;
     }
 
     void adopt(ShardSettings next) {
@@ -218,6 +226,7 @@ final class ShardState implements RootProvider {
             settings.write(out.next());
             gaps.write(out.next());
         }
+        if (canHold()) hold.write(out.next());
         return out;
     }
 
@@ -246,5 +255,6 @@ final class ShardState implements RootProvider {
             adopt(ShardSettings.read(in));
             gaps.read(in);
         }
+        if (canHold()) hold.read(in);
     }
 }

@@ -12,6 +12,8 @@ import io.driftwood.wire.Findings;
 import io.driftwood.wire.FoundingPhase;
 import io.driftwood.wire.FoundingProgress;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.Salvages.Hold;
+import io.driftwood.wire.message.HoldingMessage;
 import io.driftwood.wire.message.StepDoneMessage;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -56,6 +58,12 @@ class FoundingDriverTest implements FoundingDriver.Directory {
     }
 
     @Override
+    public void count(Hold hold, Runnable done) {
+        map = map.withAncestry(map.ancestry().with(hold));
+        done.run();
+    }
+
+    @Override
     public void open(int typesInUse, Runnable done) {
         map = map.withAncestry(map.ancestry().opened(typesInUse));
         done.run();
@@ -76,6 +84,17 @@ class FoundingDriverTest implements FoundingDriver.Directory {
         driver.tick();
         assertEquals(FoundingPhase.SETTLE, progress.phase());
         assertArrayEquals(new int[] {2}, driver.report().waitingFor());
+    }
+
+    @Test
+    void whatTheShardsHoldIsAddedUpOnceBeforeTheClusterOpens() {
+        progress = new FoundingProgress(6, FoundingPhase.SURVEY, Findings.NONE);
+        for (int shard : new int[] {1, 1, 2})
+            driver.holding(
+                    new HoldingMessage(new StepDoneMessage(shard, 6, Findings.NONE), new Hold(true, shard, 100)));
+        for (int tick = 0; tick < 3; tick++) driver.tick();
+        assertFalse(map.ancestry().isFounding());
+        assertEquals(new Hold(true, 3, 200), map.ancestry().salvages().hold());
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,6 +16,9 @@ import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ObjectIds;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +51,48 @@ class FoundingPlanTest {
 
     private static int[] nodesOf(FoundingPlan plan, int shard) {
         return requireNonNull(plan.map().shard(shard)).nodes();
+    }
+
+    private ClusterMap opened(FoundingPlan plan) {
+        return plan.map().withAncestry(plan.map().ancestry().opened(0));
+    }
+
+    @Test
+    void anIdOutlastsEverySalvageButIsRefusedByTheOtherSideOfACut() {
+        ClusterMap first = FORMER.withProtocol(Salvages.SINCE_PROTOCOL);
+        ClusterMap lossless = opened(draw(first, Set.of(), COPIES));
+        ClusterMap lossy = opened(draw(lossless, Set.of(), COPIES, 1));
+        ClusterMap otherSide = opened(draw(lossless, Set.of(), COPIES, 1));
+        ClusterMap again = opened(draw(lossy, Set.of(), COPIES, 1));
+        long old = Refs.of(1, 1, 1);
+        long newer = old + (1 << Refs.COUNT_BITS);
+        for (ClusterMap map : List.of(lossless, lossy, again)) {
+            assertEquals(first.cluster(), ObjectIds.clusterOf(old, map));
+            assertNull(ObjectIds.objectionToBare(old, map));
+        }
+        assertNull(ObjectIds.objectionTo(lossy.cluster(), newer, again));
+        assertNotNull(ObjectIds.objectionTo(lossy.cluster(), newer, otherSide));
+    }
+
+    @Test
+    void aRestoredClusterTakesOnlyItsOwnIdsEvenAfterASalvage() {
+        ClusterMap first = opened(draw(FORMER.withProtocol(Salvages.SINCE_PROTOCOL), Set.of(), COPIES));
+        ClusterMap restored = opened(draw(first, Set.of(), COPIES).asRestore());
+        long ref = Refs.of(1, 1, 1);
+        for (ClusterMap map : List.of(restored, opened(draw(restored, Set.of(), COPIES, 1)))) {
+            assertNotNull(ObjectIds.objectionTo(ObjectIds.clusterOf(ref, first), ref, map));
+            assertNotNull(ObjectIds.objectionToBare(ref, map));
+            assertNull(ObjectIds.objectionTo(restored.cluster(), ref, map));
+        }
+    }
+
+    @Test
+    void onlyALossBeginsAHoldAndNoFoundingEndsOne() {
+        ClusterMap first = FORMER.withProtocol(Salvages.SINCE_PROTOCOL);
+        assertFalse(draw(first, Set.of(), COPIES).map().ancestry().isHolding());
+        FoundingPlan next = draw(opened(draw(first, Set.of(), COPIES, 1)), Set.of(), COPIES);
+        assertTrue(next.map().ancestry().isHolding()
+                && next.asRestore().map().ancestry().isHolding());
     }
 
     @Test

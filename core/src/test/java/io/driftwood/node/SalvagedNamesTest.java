@@ -72,7 +72,7 @@ class SalvagedNamesTest {
     }
 
     @Test
-    void thePreviewSaysWhatTheLossOfTheRootsWouldFree() {
+    void thePreviewSaysWhatTheLossOfTheRootsWouldOrphan() {
         ClusterMap map = cluster.node("n1").map();
         String[] gone = Arrays.stream(requireNonNull(map.shard(map.rootShard())).nodes())
                 .mapToObj(cluster::addressOf)
@@ -80,6 +80,6 @@ class SalvagedNamesTest {
         for (String node : gone) cluster.kill(node);
         String preview =
                 requireNonNull(cluster.salvage(gone).preview("next")).describe().toString();
-        assertTrue(preview.contains("THE WHOLE HEAP WILL BE FREED") && preview.contains("ON EVERY SHARD"), preview);
+        assertTrue(preview.contains("THE WHOLE HEAP IS ORPHANED") && preview.contains("is left is held"), preview);
     }
 }

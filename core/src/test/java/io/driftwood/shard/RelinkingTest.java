@@ -23,7 +23,6 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CensusMessage;
-import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProbeAckMessage;
 import io.driftwood.wire.message.ProbeMessage;
 import io.driftwood.wire.message.RelinkMessage;
@@ -58,8 +57,8 @@ class RelinkingTest {
         long written = arrive(2);
         arrive(3);
         arrive(4);
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
-        send(new MoveMessage(Rig.OTHER_SHARD, 3, Move.Stage.DROP, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 3, Move.Stage.DROP, 0));
         salvage(NONE, OTHER);
         assertEquals(Map.of(remote(1), committed, remote(2), written), offers(FoundingPhase.RELINK));
     }
@@ -68,7 +67,7 @@ class RelinkingTest {
     void aCopyThatItsBirthplaceHasRefusedIsNotOfferedByALaterSalvage() {
         upgrade();
         long stale = arrive(1);
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
         salvage(THIS, NONE);
         assertEquals(Map.of(), offers(FoundingPhase.RELINK));
         assertEquals(Map.of(remote(1), stale), offers(FoundingPhase.RELINK_OLDER));
@@ -84,7 +83,7 @@ class RelinkingTest {
         salvage(NONE, OTHER);
         offers(FoundingPhase.RELINK);
         offers(FoundingPhase.PRUNE);
-        send(new ProbeMessage(Rig.OTHER_SHARD, step, 1, new long[] {forwarded}));
+        rig.send(new ProbeMessage(Rig.OTHER_SHARD, step, 1, new long[] {forwarded}));
         offers(FoundingPhase.SURVEY);
         assertFalse(rig.follower.hasTransitPins());
         salvage(NONE, OTHER);
@@ -94,7 +93,7 @@ class RelinkingTest {
     @Test
     void oneThatMigratedBeforeTheUpgradeIsOffered() {
         long copy = arrive(1);
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
         upgrade();
         assertTrue(takesId(remote(1), copy));
         assertTrue(takesId(remote(2), copy), "a later forwarder is answered, and changes nothing");
@@ -105,7 +104,7 @@ class RelinkingTest {
     @Test
     void oneThatIsMovingOnWithNoIdLeavesItsBirthplaceToAskAgain() {
         long copy = arrive(1);
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
         migrate(copy, remote(1));
         upgrade();
         assertFalse(takesId(remote(1), copy));
@@ -116,7 +115,7 @@ class RelinkingTest {
         long born = rig.allocate();
         rig.setRoot(born);
         long passing = arrive(1);
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.UNPIN, 0));
         migrate(born, born);
         migrate(passing, remote(1));
         assertEquals(2, rig.acknowledgeMoves());
@@ -128,10 +127,11 @@ class RelinkingTest {
 
         CensusMessage first = censusAfterCycle(2).getFirst();
         assertArrayEquals(new long[] {born, Rig.REMOTE}, first.forwarders().pairs());
-        send(new ProbeAckMessage(Rig.OTHER_SHARD, first.token(), new long[] {born}));
+        rig.send(new ProbeAckMessage(Rig.OTHER_SHARD, first.token(), new long[] {born}));
 
         assertEquals(VersionRange.FIRST, rig.follower.completedProtocol(), "`finish-upgrade` goes on waiting");
-        send(new ProbeAckMessage(Rig.OTHER_SHARD, censusAfterCycle(3).getFirst().token(), new long[0]));
+        rig.send(new ProbeAckMessage(
+                Rig.OTHER_SHARD, censusAfterCycle(3).getFirst().token(), new long[0]));
         rig.failOver();
         for (int cycle = 4; cycle <= 7; cycle++) assertEquals(List.of(), censusAfterCycle(cycle));
         assertEquals(VersionRange.SPOKEN.newest(), rig.follower.completedProtocol());
@@ -142,9 +142,9 @@ class RelinkingTest {
         upgrade();
         long object = rig.allocate();
         long move = migrate(object, object);
-        send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, Rig.REMOTE));
+        rig.send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, Rig.REMOTE));
         assertEquals(MoveOutcome.UNDER_WAY, outcomeOf(move));
-        send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.UNPIN, Rig.REMOTE));
+        rig.send(new MoveAckMessage(Rig.OTHER_SHARD, move, Move.Stage.UNPIN, Rig.REMOTE));
         assertEquals(MoveOutcome.MADE, outcomeOf(move));
     }
 
@@ -152,9 +152,9 @@ class RelinkingTest {
     void aSecondMoveIsProvenWhileItWaitsForTheBirthplaceAndLaterMovesLeaveItPinned() {
         upgrade();
         long copy = arrive(1);
-        send(new MoveMessage(Rig.OTHER_SHARD, 2, Move.Stage.DROP, 2));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 2, Move.Stage.DROP, 2));
         assertTrue(rig.follower.hasTransitPins());
-        send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.PROVE, 0));
+        rig.send(new MoveMessage(Rig.OTHER_SHARD, 1, Move.Stage.PROVE, 0));
         salvage(NONE, OTHER);
         assertEquals(Map.of(remote(1), copy), offers(FoundingPhase.RELINK));
     }
@@ -180,7 +180,7 @@ class RelinkingTest {
         assertArrayEquals(new long[0], rig.follower.hintsFor(moved).pairs());
         offers(FoundingPhase.RELINK);
         assertTrue(relinks(moved[0], remote(1)));
-        send(new StepMessage(++step, FoundingPhase.SURVEY));
+        rig.send(new StepMessage(++step, FoundingPhase.SURVEY));
         assertArrayEquals(
                 new long[] {moved[0], remote(1)}, rig.follower.hintsFor(moved).pairs());
     }
@@ -243,10 +243,10 @@ class RelinkingTest {
         goBack();
         assertTrue(relinks(first, remote(1)) && relinks(first + 1, remote(2)));
         assertTrue(relinks(second, remote(3)) && relinks(second + 1, remote(4)));
-        send(new StepMessage(++step, FoundingPhase.PRUNE));
-        send(new StepMessage(step, FoundingPhase.PRUNE));
-        long token = ProbeMessage.read(sent(MessageType.PROBE).getFirst()).token();
-        send(new ProbeAckMessage(Rig.OTHER_SHARD, token, new long[] {remote(1), remote(4)}));
+        rig.send(new StepMessage(++step, FoundingPhase.PRUNE));
+        rig.send(new StepMessage(step, FoundingPhase.PRUNE));
+        long token = ProbeMessage.read(rig.sent(MessageType.PROBE).getFirst()).token();
+        rig.send(new ProbeAckMessage(Rig.OTHER_SHARD, token, new long[] {remote(1), remote(4)}));
         assertArrayEquals(new long[] {first + 1, second}, rig.follower.objects());
         assertEquals(remote(2), targetOf(first + 1));
         assertEquals(remote(3), targetOf(second));
@@ -341,7 +341,7 @@ class RelinkingTest {
     }
 
     private void open() {
-        send(new StepMessage(++step, FoundingPhase.SURVEY));
+        rig.send(new StepMessage(++step, FoundingPhase.SURVEY));
         changeMap(map -> map.withAncestry(new Ancestry(1, 0, 0, false, THIS, NONE)));
         rig.startAnotherProgram();
     }
@@ -364,33 +364,33 @@ class RelinkingTest {
         new MoveMessage(Rig.OTHER_SHARD, move, Move.Stage.SAVE, 0).write(body);
         body.i64(ObjectLayout.header(0, 1, 0, 0)).i64(Refs.NULL);
         rig.fromOtherShard(MessageType.MOVE, rig.leader.protocol() >= 10 ? body.i64(remote(move)) : body);
-        return MoveAckMessage.read(sent(MessageType.MOVE_ACK).getLast()).copy();
+        return MoveAckMessage.read(rig.sent(MessageType.MOVE_ACK).getLast()).copy();
     }
 
     /** Takes the next step, and refuses whatever is offered in it. Returns the copies, by their ids. */
     private Map<Long, Long> offers(FoundingPhase phase) {
         Map<Long, Long> offered = new TreeMap<>();
         step++;
-        send(new StepMessage(step, phase));
-        send(new StepMessage(step, phase));
-        for (Reader frame : sent(MessageType.RELINK)) {
+        rig.send(new StepMessage(step, phase));
+        rig.send(new StepMessage(step, phase));
+        for (Reader frame : rig.sent(MessageType.RELINK)) {
             RelinkMessage found = RelinkMessage.read(frame);
             for (int i = 0; i < found.ids().length; i++) offered.put(found.ids()[i], found.copies()[i]);
-            send(new ProbeAckMessage(Rig.OTHER_SHARD, found.token(), found.ids()));
+            rig.send(new ProbeAckMessage(Rig.OTHER_SHARD, found.token(), found.ids()));
         }
-        send(new StepMessage(step, phase));
-        assertEquals(1, sent(MessageType.STEP_DONE).size());
+        rig.send(new StepMessage(step, phase));
+        assertEquals(1, rig.sent(MessageType.STEP_DONE).size());
         return offered;
     }
 
     private boolean relinks(long id, long copy) {
-        send(new RelinkMessage(Rig.OTHER_SHARD, step, 1, new long[] {id}, new long[] {copy}));
-        return ProbeAckMessage.read(sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
+        rig.send(new RelinkMessage(Rig.OTHER_SHARD, step, 1, new long[] {id}, new long[] {copy}));
+        return ProbeAckMessage.read(rig.sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
     }
 
     private boolean takesId(long id, long copy) {
-        send(new CensusMessage(Rig.OTHER_SHARD, 1, new Forwardings(new long[] {id, copy})));
-        return ProbeAckMessage.read(sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
+        rig.send(new CensusMessage(Rig.OTHER_SHARD, 1, new Forwardings(new long[] {id, copy})));
+        return ProbeAckMessage.read(rig.sent(MessageType.PROBE_ACK).getFirst()).absent().length == 0;
     }
 
     private long migrate(long object, long id) {
@@ -413,22 +413,6 @@ class RelinkingTest {
         rig.trace(cycle);
         rig.acknowledgeMarks();
         rig.command(new GcCommand.Sweep(cycle));
-        return sent(MessageType.CENSUS).stream().map(CensusMessage::read).toList();
-    }
-
-    private void send(MessageBody message) {
-        Writer body = new Writer();
-        message.write(body);
-        rig.fromOtherShard(message.type(), body);
-    }
-
-    private List<Reader> sent(MessageType type) {
-        List<Reader> bodies = new ArrayList<>();
-        while (!rig.otherShard.frames.isEmpty()) {
-            Reader frame = Reader.of(rig.otherShard.frames.remove());
-            if (MessageType.read(frame) == type) bodies.add(frame);
-            frame.u16();
-        }
-        return bodies;
+        return rig.sent(MessageType.CENSUS).stream().map(CensusMessage::read).toList();
     }
 }

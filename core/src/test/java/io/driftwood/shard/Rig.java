@@ -22,6 +22,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.VersionRange;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ReplyHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -201,6 +202,23 @@ final class Rig implements AutoCloseable {
     void fromOtherShard(MessageType type, Writer body) {
         leader.fromNode(type, otherShard, Reader.of(body.toArray()));
         settle();
+    }
+
+    void send(MessageBody message) {
+        Writer body = new Writer();
+        message.write(body);
+        fromOtherShard(message.type(), body);
+    }
+
+    /** The bodies of the frames of this type that the other shard has been sent. It drops the rest. */
+    List<Reader> sent(MessageType type) {
+        List<Reader> bodies = new ArrayList<>();
+        while (!otherShard.frames.isEmpty()) {
+            Reader frame = Reader.of(otherShard.frames.remove());
+            if (MessageType.read(frame) == type) bodies.add(frame);
+            frame.u16();
+        }
+        return bodies;
     }
 
     Reader nextReply() {

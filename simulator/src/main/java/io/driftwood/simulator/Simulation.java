@@ -16,6 +16,7 @@ import io.driftwood.simulator.faults.FaultInjector;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
 import io.driftwood.simulator.founding.FoundingScene;
+import io.driftwood.simulator.founding.HoldScene;
 import io.driftwood.simulator.workload.SimulatedProgram;
 import io.driftwood.simulator.workload.StagedRace;
 import io.driftwood.simulator.workload.StaleAttemptScenario;
@@ -60,6 +61,7 @@ public final class Simulation {
     private final @Nullable CollectionsWorkload collections;
     private final Oracle oracle;
     private final FaultInjector injector;
+    private final SeededRandom holdRandom;
     private final @Nullable FoundingScene founding;
     private final @Nullable UpgradeScene upgrade;
     private final @Nullable StagedRace race;
@@ -75,6 +77,7 @@ public final class Simulation {
 
     private Simulation(World world, long seed, Subject subject, Set<FaultKind> faults, Detail detail) {
         var random = new SeededRandom(seed);
+        holdRandom = new SeededRandom(~seed);
         this.world = world;
         SeedPlan drawn = SeedPlan.draw(random.split(), faults);
         plan = subject == Subject.COLLECTIONS ? drawn.forCollections(random.split()) : drawn;
@@ -157,6 +160,10 @@ public final class Simulation {
             readFromDeposedLeader();
             transactAtDeposedLeader();
         }
+        if (shadows.hasHold()) {
+            collectUnderLoad("cycles do not complete under a hold");
+            releaseHold();
+        }
         ReclamationCheck underLoad = collectUnderLoad("cycles do not complete under load");
         audit();
         underLoad.judge(Set.of());
@@ -174,6 +181,7 @@ public final class Simulation {
         heal();
         playADiskScene();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
+        if (shadows.hasHold()) releaseHold();
         if (world.violation() != null) return;
         world.log("THE LOAD STOPS");
         programs.stop();
@@ -185,6 +193,11 @@ public final class Simulation {
         if (world.violation() == null) programs.closeCollections();
         await("garbage stays", () -> evictTheDead() && programs.isGarbageGone(oracle, shadows));
         if (world.violation() == null) programs.checkNothingElseIsKept(shadows);
+    }
+
+    private void releaseHold() {
+        cluster.onCycle(_ -> {});
+        new HoldScene(world, net, holdRandom, cluster, shadows).release();
     }
 
     private void storm() {

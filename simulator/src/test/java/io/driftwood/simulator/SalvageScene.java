@@ -14,6 +14,8 @@ import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.platform.Link;
+import io.driftwood.salvage.OperatorsWord;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -101,10 +103,14 @@ final class SalvageScene implements AutoCloseable {
     }
 
     Salvage command(Salvage.Nodes nodes, List<Machine> without) {
+        return command(nodes, OperatorsWord.gone(Set.copyOf(addresses(without)), OldProtocol.REFUSE));
+    }
+
+    Salvage command(Salvage.Nodes nodes, OperatorsWord word) {
         List<Machine> seeds = cluster.machines().stream()
                 .filter(machine -> !absent.contains(machine))
                 .toList();
-        return new Salvage(nodes, addresses(seeds), Set.copyOf(addresses(without)), random, _ -> {});
+        return new Salvage(nodes, addresses(seeds), word, random, _ -> {});
     }
 
     Set<Integer> losses() {
@@ -163,7 +169,7 @@ final class SalvageScene implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private static List<String> addresses(List<Machine> machines) {
+    static List<String> addresses(List<Machine> machines) {
         return machines.stream().map(machine -> machine.host().address()).toList();
     }
 

@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.salvage.OperatorsWord;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.salvage.SalvageOrder;
@@ -176,6 +178,19 @@ class SalvageTest {
             assertRefused("a name that none has had", () -> scene.command().run("simulated", losses));
             scene.heal();
             assertEquals(Set.of(2L), Set.copyOf(scene.counters(scene.left).values()));
+        }
+    }
+
+    @Test
+    void silenceIsNotTakenToMeanThatANodeHasStopped() {
+        try (var scene = new SalvageScene()) {
+            List<String> absent = SalvageScene.addresses(scene.absent);
+            var word = new OperatorsWord(Set.copyOf(absent), Set.of(absent.getFirst()), OldProtocol.REFUSE);
+            Salvage command = scene.command(scene.nodes(Integer.MAX_VALUE), word);
+            assertRefused("add --stopped", () -> command.run(NAME, scene.losses()));
+            scene.await(scene.writeOnTheFarSide(77));
+            scene.heal();
+            assertEquals(77, scene.counters(scene.left).get(scene.shard));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.driftwood.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalCluster;
@@ -75,6 +76,55 @@ class LossReportTest {
         Matcher accept = Pattern.compile("--force --accept-loss [0-9,]*[0-9]").matcher(driftwood.succeeds(salvage));
         assertTrue(accept.find());
         return salvage + " " + accept.group();
+    }
+
+    /** Its birthplace goes back to when its slot had a channel, which can't make way (T7). */
+    @Test
+    void aMigrantWhoseIdCannotBeRelinkedIsPutUnderARoot(@TempDir Path directory) {
+        var driftwood = new Commands(directory);
+        try (LocalCluster cluster =
+                LocalCluster.start(PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), 6))) {
+            cluster.awaitSettled(Duration.ofMinutes(2));
+            ClusterStatus.Group birthplace;
+            int[] numbers;
+            long id;
+            try (Driftwood heap = Driftwood.connect(cluster.options().deadline(Duration.ofSeconds(30)));
+                    Scope scope = heap.scope()) {
+                birthplace = apartFrom(heap.rootShard(), cluster.status());
+                numbers =
+                        IntStream.of(birthplace.nodes()).map(cluster::numberOf).toArray();
+                Place there = Place.onShard(birthplace.id());
+                long channel;
+                try (Scope brief = heap.scope()) {
+                    channel = brief.openChannel(there, 1).id();
+                    cluster.await(
+                            "replicate",
+                            Duration.ofMinutes(2),
+                            status -> status.shards().get(birthplace.id() - 1).members().stream()
+                                    .allMatch(member -> member.stats().objects() > 0));
+                    cluster.stop(numbers[0]);
+                }
+                while (scope.exists(channel)) heap.operator().collect();
+                Ref object = scope.allocate(there, Draft.of().longs(271828));
+                assertEquals(Refs.slot(channel), Refs.slot(object.id()));
+                scope.migrate(object, Place.onShard(heap.rootShard()));
+                scope.setRoot("moved", object);
+                id = object.id();
+            }
+            cluster.kill(numbers[1]);
+            cluster.kill(numbers[2]);
+            cluster.start(numbers[0]);
+            String seeds = " --seeds " + cluster.address(numbers[0]);
+            String salvage = "salvage --cluster second --force --accept-loss 0,1,2,3,4,5,6 --without "
+                    + birthplace.nodes()[1] + "," + birthplace.nodes()[2] + seeds;
+            driftwood.eventuallySucceeds(salvage, "their ids were lost");
+            Matcher root =
+                    Pattern.compile("salvaged/" + Refs.format(id) + "/\\S+").matcher(driftwood.succeeds(salvage));
+            assertTrue(root.find());
+            driftwood.succeeds("release-held --force" + seeds);
+            driftwood.fails("get moved" + seeds, "The object is lost");
+            driftwood.succeeds("get " + root.group() + seeds, "271828");
+        }
     }
 
     /** Nodes fall into trios only if they arrive together. Otherwise the two may share one, which leaves the first its majority. */

@@ -13,6 +13,8 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Scope;
+import io.driftwood.salvage.OperatorsWord;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
@@ -136,7 +138,7 @@ class SalvageCommandTest {
             var salvage = new Salvage(
                     interrupted,
                     List.of(cluster.address(3), cluster.address(4)),
-                    Set.of("1", "2"),
+                    OperatorsWord.gone(Set.of("1", "2"), OldProtocol.REFUSE),
                     new SecureRandom(),
                     _ -> {});
             assertThrows(CancellationException.class, () -> salvage.run("second", Set.of(0, 1, 2, 3)));

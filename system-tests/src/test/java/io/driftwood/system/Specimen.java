@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Salvages;
 import io.driftwood.wire.Writer;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -127,6 +128,8 @@ record Specimen(String name, Map<String, String> values, String bytes) {
                         make(map.getActualTypeArguments()[0], path + ".key"),
                         make(map.getActualTypeArguments()[1], path + ".value")));
             if (!(generic instanceof Class<?> type)) throw new AssertionError("can't make up a " + generic);
+            // It is pinned by itself, so that the maps which lack it stay pinned as they were released.
+            if (type == Salvages.class && !path.isEmpty()) return Salvages.NONE;
             if (type.isRecord()) return makeRecord(type, path.isEmpty() ? "" : path + ".");
             if (type.isSealed() && type.isInterface()) return make(type.getPermittedSubclasses()[0], path);
             if (type == Reader.class) return Reader.of((byte[]) make(byte[].class, path));

@@ -54,6 +54,12 @@ public enum AdminCommand {
     RECOVER(true),
     /** One step of a salvage, for the node that is asked. It is never redirected, and only {@code driftwood salvage} speaks it. */
     SALVAGE(true),
+    /** {@code SHARD PAGE}, asked of the shard's leader: answers a {@link HeldPage}. */
+    HELD(true),
+    /** {@code SHARD REF NUMBER}, asked of the shard's leader: issues a ticket of that number for an object that a salvage holds. */
+    HELD_TICKET(true),
+    /** {@code CLUSTER}, its id in decimal: ends the salvage's hold (H10). A later salvage has another id, so a late copy does no harm. */
+    RELEASE_HELD(true),
     /** One step of a backup, which only {@code driftwood backup} speaks. With no arguments it answers the cluster's name and its latest map. */
     BACKUP(true),
     /** {@code SHARD WORD}, asked of the leader of the roots' shard: carries out a {@link RootCommand}, and answers a {@link RootsStatus}. */

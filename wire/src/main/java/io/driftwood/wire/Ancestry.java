@@ -3,8 +3,8 @@ package io.driftwood.wire;
 import java.util.stream.IntStream;
 
 /**
- * What a cluster has inherited from those on whose data it was founded. It is in every map, and changes only once, when the
- * founding ends. So every node and program knows it for certain.
+ * What a cluster has inherited from those on whose data it was founded. It is in every map. But for the hold, it changes only
+ * once, when the founding ends. So every node and program knows it for certain.
  *
  * @param era how many of those foundings may have lost writes. It is the top of every generation that the cluster gives out (H2)
  * @param typesEra the latest era that began with a loss on the roots' shard, which keeps the declarations of types. Or 0
@@ -12,12 +12,18 @@ import java.util.stream.IntStream;
  * @param isFounding whether the founding is still under way. No program joins and no cycle runs until it has ended
  * @param older the groups that the latest founding went on with from a copy that may lack writes, in order
  * @param emptied the shards of which it had no copy at all, in order
+ * @param salvages only a {@link ClusterMap} writes these, since it knows the version
  */
-public record Ancestry(int era, int typesEra, int reservedTypes, boolean isFounding, int[] older, int[] emptied) {
+public record Ancestry(
+        int era, int typesEra, int reservedTypes, boolean isFounding, int[] older, int[] emptied, Salvages salvages) {
     public static final int MAX_ERA = (1 << (Refs.GENERATION_BITS - Refs.COUNT_BITS)) - 1;
 
     /** That of a cluster which began empty. */
     public static final Ancestry NONE = converted(0, 0);
+
+    public Ancestry(int era, int typesEra, int reservedTypes, boolean isFounding, int[] older, int[] emptied) {
+        this(era, typesEra, reservedTypes, isFounding, older, emptied, Salvages.NONE);
+    }
 
     /** That of data from a release in which each shard counted its own losses. */
     public static Ancestry converted(int era, int typesEra) {
@@ -44,7 +50,20 @@ public record Ancestry(int era, int typesEra, int reservedTypes, boolean isFound
 
     /** The same once the founding has ended, and has found so many type numbers in use. */
     public Ancestry opened(int typesInUse) {
-        return new Ancestry(era, typesEra, Math.max(reservedTypes, typesInUse), false, older, emptied);
+        return new Ancestry(era, typesEra, Math.max(reservedTypes, typesInUse), false, older, emptied, salvages);
+    }
+
+    public Ancestry with(Salvages next) {
+        return new Ancestry(era, typesEra, reservedTypes, isFounding, older, emptied, next);
+    }
+
+    public Ancestry with(Salvages.Hold hold) {
+        return with(new Salvages(hold, salvages.eraClusters()));
+    }
+
+    /** H10: whether a salvage still keeps all that existed before it. */
+    public boolean isHolding() {
+        return salvages.hold().isOn();
     }
 
     public void write(Writer out) {

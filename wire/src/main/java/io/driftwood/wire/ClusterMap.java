@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestNode the highest id ever given to a node. No id goes to two
  * @param highestShard likewise for shards
  * @param protocol the version of the protocol that is in force: see {@link VersionRange}
- * @param hasFormer whether it was founded on another cluster's data (H9). It is false before version 10, which can't say
+ * @param hasFormer whether its data is from a cluster that may have gone on (H9): see {@link #isRestored}. Version 9 can't say
  * @param forgotten likewise, it has only those that were forgotten under version 10
  */
 public record ClusterMap(
@@ -36,6 +36,9 @@ public record ClusterMap(
         ForgottenNodes forgotten) {
     public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
+
+    private static final int HAS_FORMER = 1;
+    private static final int HAS_SALVAGES = 2;
 
     public ClusterMap {
         nodes = nodes.stream().sorted(Comparator.comparingInt(NodeEntry::id)).toList();
@@ -276,6 +279,14 @@ public record ClusterMap(
         return entry == null || !entry.open();
     }
 
+    /**
+     * H11: whether its data has been through a restore. The release of version 10 set {@link #hasFormer} in a salvage too, and all that
+     * tells the two apart there is that a restore has no loss.
+     */
+    public boolean isRestored() {
+        return hasFormer && (protocol >= Salvages.SINCE_PROTOCOL || !ancestry.hasLoss());
+    }
+
     public ClusterMap withAncestry(Ancestry next) {
         return new ClusterMap(
                 cluster,
@@ -304,7 +315,7 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 next,
-                hasFormer,
+                next >= Salvages.SINCE_PROTOCOL ? isRestored() : hasFormer,
                 forgotten);
     }
 
@@ -411,7 +422,12 @@ public record ClusterMap(
         out.i32(highestNode).u16(highestShard);
         ancestry.write(out);
         out.u16(protocol);
-        if (protocol >= 10) forgotten.write(out.bool(hasFormer));
+        if (protocol < 10) return;
+        boolean hasSalvages =
+                protocol >= Salvages.SINCE_PROTOCOL && !ancestry.salvages().isEmpty();
+        out.u8((hasFormer ? HAS_FORMER : 0) | (hasSalvages ? HAS_SALVAGES : 0));
+        if (hasSalvages) ancestry.salvages().write(out);
+        forgotten.write(out);
     }
 
     public static ClusterMap read(Reader in) {
@@ -425,6 +441,8 @@ public record ClusterMap(
         int highestShard = in.u16();
         Ancestry ancestry = Ancestry.read(in);
         int protocol = in.u16();
+        int flags = protocol >= 10 ? in.u8() : 0;
+        if ((flags & HAS_SALVAGES) != 0) ancestry = ancestry.with(Salvages.read(in));
         return new ClusterMap(
                 cluster,
                 version,
@@ -436,7 +454,7 @@ public record ClusterMap(
                 highestShard,
                 ancestry,
                 protocol,
-                protocol >= 10 && in.bool(),
+                (flags & HAS_FORMER) != 0,
                 protocol >= 10 ? ForgottenNodes.read(in) : ForgottenNodes.NONE);
     }
 }

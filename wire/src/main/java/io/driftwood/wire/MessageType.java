@@ -74,6 +74,7 @@ public enum MessageType implements Coded {
     // A founding: from the coordinator to a shard and back, and between shards
     STEP(60, Sender.NODE),
     STEP_DONE(61, Sender.NODE),
+    HOLDING(67, Sender.NODE),
     PROBE(62, Sender.NODE),
     PROBE_ACK(63, Sender.NODE),
     RELINK(70, Sender.NODE),

@@ -24,7 +24,9 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
         /** A program whose latest report was too long to keep. It has no target, and may hold any. */
         UNLISTED_PROGRAM(6),
         /** A protected root that used to point to it. */
-        FORMER_ROOT(7);
+        FORMER_ROOT(7),
+        /** A salvage's hold (H10). From protocol version 11. */
+        HOLD(8);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 

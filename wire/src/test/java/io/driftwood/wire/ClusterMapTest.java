@@ -1,10 +1,41 @@
 package io.driftwood.wire;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
 class ClusterMapTest {
+    @Test
+    void whatSalvagesHaveLeftFollowsAFlagAndOnlyFromVersionEleven() {
+        var salvages = new Salvages(new Salvages.Hold(true, 5, 80), new long[] {77});
+        ClusterMap plain = ClusterMap.EMPTY.withProtocol(11);
+        ClusterMap holding = plain.withAncestry(Ancestry.NONE.with(salvages));
+        Writer expected = written(plain);
+        salvages.write(expected.truncate(expected.length() - Integer.BYTES - 1).u8(2));
+        byte[] bytes = expected.i32(0).toArray();
+        assertArrayEquals(bytes, written(holding).toArray());
+        assertArrayEquals(bytes, written(ClusterMap.read(Reader.of(bytes))).toArray());
+        assertArrayEquals(
+                written(plain.withProtocol(10)).toArray(),
+                written(holding.withProtocol(10)).toArray());
+    }
+
+    @Test
+    void aClusterThatVersionTenFoundedCountsAsRestoredUnlessItHadALoss() {
+        ClusterMap restored = ClusterMap.EMPTY.withProtocol(10).withFormer(true);
+        ClusterMap salvaged = restored.withAncestry(new Ancestry(1, 0, 0, false, new int[] {1}, new int[0]));
+        assertTrue(restored.isRestored() && restored.withProtocol(11).isRestored());
+        assertFalse(salvaged.isRestored() || salvaged.withProtocol(11).isRestored());
+    }
+
+    private static Writer written(ClusterMap map) {
+        Writer out = new Writer();
+        map.write(out);
+        return out;
+    }
+
     /** The pinned samples are of a later version. */
     @Test
     void inVersionNineItEndsWithItsVersion() {

@@ -127,7 +127,7 @@ public final class DamageSurvey {
         try (Scope scope = heap.scope()) {
             List<CompletableFuture<Boolean>> answers = new ArrayList<>();
             for (int field = 0; field < holder.refCount(); field++)
-                if (!holder.isNull(field)) answers.add(scope.async().exists(holder.getId(field)));
+                if (!holder.isNull(field)) answers.add(scope.async().exists(heap.objectId(holder.getId(field))));
             for (CompletableFuture<Boolean> exists : answers) if (!heap.await(exists)) lostValues++;
         }
     }

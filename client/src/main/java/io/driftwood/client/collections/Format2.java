@@ -12,6 +12,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +72,8 @@ final class Format2 {
     }
 
     private static boolean migrateList(Scope scope, View header) {
-        boolean isFirstBranchLost = !header.isNull(0) && !scope.exists(header.getId(0));
+        boolean isFirstBranchLost = !header.isNull(0)
+                && !scope.exists(Objects.requireNonNull(header.getRef(0)).objectId());
         return scope.transact(tx -> migrateList(tx, header.ref(), isFirstBranchLost));
     }
 
@@ -129,7 +131,7 @@ final class Format2 {
     private static void moveAllBelow(Schema schema, Ref bucket, HeapMap<String, Object> to) {
         try (TypedScope scope = schema.scope()) {
             // A branch was made in the batch that linked it, so it is never lost without its bucket.
-            if (schema.heap().hasHadLoss() && !scope.raw().exists(bucket.id())) {
+            if (schema.heap().hasHadLoss() && !scope.raw().exists(bucket.objectId())) {
                 LOG.warn("A map is migrated without the keys of its bucket {}, which was lost in a recovery", bucket);
                 return;
             }

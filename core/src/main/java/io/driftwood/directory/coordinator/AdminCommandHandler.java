@@ -15,6 +15,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
+import io.driftwood.wire.Salvages;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -170,6 +171,20 @@ final class AdminCommandHandler {
         }
         LOG.info("An operator finishes the upgrade to protocol version {}", target);
         return new Ruling(map.withProtocol(target), AdminCommand.SWITCHING + target + ".");
+    }
+
+    void releaseHeld(AdminRequest request) {
+        edit(request, map -> released(map, request.argument(0)));
+    }
+
+    private static Ruling released(ClusterMap map, String cluster) {
+        if (!cluster.equals(Long.toString(map.cluster())))
+            return Ruling.refusal("That was meant for another cluster. This one may have been salvaged again since.");
+        if (map.ancestry().isFounding()) return Ruling.refusal("The salvage has not ended yet.");
+        if (map.ancestry().isHolding()) LOG.info("An operator releases what the salvage has held");
+        return new Ruling(
+                map.withAncestry(map.ancestry().with(Salvages.Hold.NONE)),
+                "The hold has ended. The next cycles free whatever no root or program leads to.");
     }
 
     void forget(AdminRequest request) {

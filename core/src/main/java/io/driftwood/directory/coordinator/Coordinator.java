@@ -280,11 +280,13 @@ public final class Coordinator {
             case MAINTENANCE -> commands.maintain(request, maintenance);
             case SAFE_TO_STOP -> commands.checkStop(request, stops);
             case FINISH_UPGRADE -> commands.finishUpgrade(request);
+            case RELEASE_HELD -> commands.releaseHeld(request);
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
             case FOUND -> request.refuse("That is a command for a seed.");
             case SALVAGE -> request.refuse("That is a question for each node.");
-            case ROOTS, REFERRERS, OBJECT, BACKUP -> request.refuse("That is a question for a shard.");
+            case ROOTS, REFERRERS, OBJECT, HELD, HELD_TICKET, BACKUP ->
+                request.refuse("That is a question for a shard.");
         }
     }
 

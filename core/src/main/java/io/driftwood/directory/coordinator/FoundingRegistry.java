@@ -5,6 +5,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.founding.FoundingDriver;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.FoundingProgress;
+import io.driftwood.wire.Salvages;
 
 /** What the driver of a founding may know and do. */
 record FoundingRegistry(DirectoryState state, ProposalQueue proposals, MapEditor editor)
@@ -22,6 +23,11 @@ record FoundingRegistry(DirectoryState state, ProposalQueue proposals, MapEditor
     @Override
     public void advance(FoundingProgress next, Runnable done) {
         proposals.commit(new DirectoryRecord.AdvanceFounding(next), done);
+    }
+
+    @Override
+    public void count(Salvages.Hold hold, Runnable done) {
+        editor.edit(map -> map.withAncestry(map.ancestry().with(hold)), done);
     }
 
     @Override

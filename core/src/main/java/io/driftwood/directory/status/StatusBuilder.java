@@ -64,6 +64,7 @@ public final class StatusBuilder {
                 problems.list(),
                 Stream.of(
                                 collection.notices(),
+                                StatusFormat.aboutHold(map.ancestry()),
                                 HostWarnings.notices(nodes),
                                 SiteProblems.notices(map),
                                 new UpgradeProgress(map, liveness, snapshot.programs()).notices())

@@ -1,8 +1,12 @@
 package io.driftwood.directory.status;
 
+import io.driftwood.wire.Ancestry;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Pieces of the sentences that operators read. */
@@ -20,6 +24,18 @@ public final class StatusFormat {
     private static final int MAX_LISTED = 8;
 
     private StatusFormat() {}
+
+    /** H10. A hold that is forgotten takes room for ever, so every status says so. */
+    static List<String> aboutHold(Ancestry ancestry) {
+        if (!ancestry.isHolding() || ancestry.isFounding()) return List.of();
+        Salvages.Hold hold = ancestry.salvages().hold();
+        return List.of(String.format(
+                Locale.ROOT,
+                "A salvage holds the %,d objects (%s) that existed before it, and all that they point to. `driftwood held` lists"
+                        + " those that no root leads to, and `driftwood release-held` lets them be freed.",
+                hold.objects(),
+                bytes(hold.bytes())));
+    }
 
     public static String group(int id) {
         return id == Refs.DIRECTORY ? "the directory" : "shard " + id;

@@ -118,7 +118,10 @@ public final class Marker implements Tracer.Policy {
     @Override
     public long grey(int word) {
         // Q1: a cycle that opens an outage boundary frees nothing, so it has nothing to trace.
-        return state.isOpening() ? 0 : state.markRoots().word(word) | state.preOutage(word);
+        if (state.isOpening()) return 0;
+        return state.markRoots().word(word)
+                | state.preOutage(word)
+                | state.held().roots(word);
     }
 
     @Override

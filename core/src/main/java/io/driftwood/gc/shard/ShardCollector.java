@@ -10,6 +10,7 @@ import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
 import io.driftwood.gc.GcLog;
 import io.driftwood.gc.GcLogRecord;
+import io.driftwood.gc.HeldObjects;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.RootProvider;
 import io.driftwood.gc.SatbBarrier;
@@ -80,6 +81,10 @@ public final class ShardCollector {
         if (leader == null) return;
         leader.marker.onAllocate(word, bits);
         leader.local.onAllocate(word, bits);
+    }
+
+    public HeldObjects held() {
+        return state.held();
     }
 
     public EdgeWriter edges() {

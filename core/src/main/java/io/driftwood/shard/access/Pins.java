@@ -83,8 +83,7 @@ public final class Pins {
         return (long) TICKET_ROW_BYTES * tickets.size();
     }
 
-    @Nullable
-    Limit ticketLimitReachedBy(int token) {
+    public @Nullable Limit ticketLimitReachedBy(int token) {
         if (countByToken.getOrDefault(token, 0) >= Limit.TICKETS.max()) return Limit.TICKETS;
         return tickets.size() >= Limit.TICKETS_OF_ALL.max() ? Limit.TICKETS_OF_ALL : null;
     }

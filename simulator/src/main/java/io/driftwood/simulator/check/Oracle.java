@@ -108,6 +108,8 @@ public final class Oracle implements ShardObserver {
         }
         // Garbage may well point to what has been freed, so these are not checked.
         found.clear();
+        // H10. A held object may have been garbage, but nothing more that it points to may go.
+        shadows.held().forEachOrderedLong(ref -> visit(ref, "a salvage's hold", from, found));
         exempt.forEachOrderedLong(ref -> visit(ref, "an exempt object", from, found));
         follow(from, found);
         return from;

@@ -48,6 +48,7 @@ public final class ShadowShards implements AutoCloseable {
     /** Freed, but so far only by followers, from which no program can read. A leader may be slower to apply. */
     private final Set<Long> freedUnseen = new HashSet<>();
 
+    private int heldEra;
     private int digestEvery = 16;
     private long entries;
     private boolean compares = true;
@@ -315,6 +316,21 @@ public final class ShadowShards implements AutoCloseable {
         LongArrayList all = new LongArrayList();
         for (Shadow shadow : shadows.values()) for (long ref : shadow.shard.objects()) all.addLong(ref);
         return all;
+    }
+
+    /** H10: the operator has been promised that objects of earlier eras than this are kept. What the shards believe has no say. */
+    public void holdBefore(int era) {
+        heldEra = era;
+    }
+
+    public boolean hasHold() {
+        return heldEra > 0;
+    }
+
+    public LongArrayList held() {
+        LongArrayList held = hasHold() ? objects() : new LongArrayList();
+        held.removeIfLong(ref -> Refs.era(ref) >= heldEra);
+        return held;
     }
 
     public LongArrayList pins() {

@@ -15,6 +15,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -150,6 +151,8 @@ public final class Cluster implements AutoCloseable {
         world.log("THE CLUSTER HAS BEEN SALVAGED");
         former.add(map.cluster());
         map = started;
+        if (started.ancestry().hasLoss() && started.protocol() >= Salvages.SINCE_PROTOCOL)
+            shadows.holdBefore(started.ancestry().era());
         expired = ExpiredPrograms.NONE;
         formerFullCycles += fullCycles;
         fullCycles = 0;

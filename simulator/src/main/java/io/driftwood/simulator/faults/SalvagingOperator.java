@@ -3,6 +3,8 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.salvage.OperatorsWord;
+import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
 import io.driftwood.simulator.cluster.Cluster;
@@ -13,6 +15,7 @@ import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Salvages;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -80,7 +83,10 @@ final class SalvagingOperator {
                 .map(NodeEntry::address)
                 .filter(address -> !addresses.contains(address))
                 .collect(Collectors.toSet());
-        return new Salvage(new SimulatedNodes(world, operator, orders), addresses, without, random, world::log);
+        // After an upgrade that was taken back, the nodes may not speak the version that can hold.
+        boolean canHold = cluster.map().protocol() >= Salvages.SINCE_PROTOCOL;
+        var word = OperatorsWord.gone(without, canHold ? OldProtocol.REFUSE : OldProtocol.NO_HOLD);
+        return new Salvage(new SimulatedNodes(world, operator, orders), addresses, word, random, world::log);
     }
 
     private List<Machine> present() {

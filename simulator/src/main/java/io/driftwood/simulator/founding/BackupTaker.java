@@ -162,7 +162,7 @@ final class BackupTaker implements BackupRun.Destination {
         SortedMap<String, SimulatedDisk> disks = new TreeMap<>();
         for (String address : plan.addresses()) disks.put(address, diskOf(address, plan, backup));
         world.count("backup: restored");
-        return new Remains(plan.founding(), disks, Map.of(), Map.of());
+        return new Remains(plan.founding(), disks, Map.of(), Map.of(), true);
     }
 
     private SimulatedDisk diskOf(String address, RestorePlan plan, Taken backup) {

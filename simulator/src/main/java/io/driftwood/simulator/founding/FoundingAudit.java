@@ -3,11 +3,13 @@ package io.driftwood.simulator.founding;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.client.AsyncScope;
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.HeapFullException;
 import io.driftwood.client.LostException;
+import io.driftwood.client.ObjectId;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -22,8 +24,11 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ObjectIds;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,11 +61,17 @@ final class FoundingAudit {
     /** The run has failed, and there is no point in another call. */
     static final class Over extends RuntimeException {}
 
-    FoundingAudit(World world, SimulatedNetwork net, SeededRandom random, Cluster cluster, ShadowShards shadows) {
+    FoundingAudit(
+            String host,
+            World world,
+            SimulatedNetwork net,
+            SeededRandom random,
+            Cluster cluster,
+            ShadowShards shadows) {
         this.world = world;
         this.cluster = cluster;
         this.shadows = shadows;
-        process = net.addHost("auditor", Link.Role.PROGRAM).start(random);
+        process = net.addHost(host, Link.Role.PROGRAM).start(random);
         List<String> seeds = cluster.machines().stream()
                 .map(machine -> machine.host().address())
                 .toList();
@@ -191,6 +202,67 @@ final class FoundingAudit {
         return shadows.objects()
                 .longStream()
                 .anyMatch(other -> Refs.shard(other) == Refs.shard(ref) && Refs.slot(other) == Refs.slot(ref));
+    }
+
+    /** H11: a restored cluster takes no id of the former's, and a salvaged one takes them all. */
+    void checkIds(ClusterMap former, boolean isRestored) {
+        ClusterMap map = cluster.map();
+        // Version 10 can't record a salvage's ids, nor a restore that came before a loss.
+        if (shadows.objects().isEmpty()
+                || (map.protocol() < Salvages.SINCE_PROTOCOL && map.ancestry().hasLoss())) return;
+        long ref = shadows.objects().getLong(0);
+        if (Refs.era(ref) > former.ancestry().era()) return;
+        var id = new ObjectId(ObjectIds.clusterOf(ref, former), ref);
+        if (refuses(heap -> heap.exists(id)) != isRestored || refuses(heap -> heap.exists(ref)) != isRestored)
+            world.fail(
+                    isRestored ? "a restored cluster takes a former id" : "a salvaged cluster refuses its own id",
+                    "" + id);
+        world.count(isRestored ? "founding: a former id is refused" : "founding: a former id is taken");
+    }
+
+    private boolean refuses(Function<AsyncScope, CompletableFuture<Boolean>> question) {
+        try {
+            call(question);
+            return false;
+        } catch (BadArgumentException refusal) {
+            return true;
+        }
+    }
+
+    /** H10: gives an old object the only reference to a new one, and removes its root. Returns it, or null if none will do. */
+    long orphanAnOldObject() {
+        if (cluster.map().rootShard() == 0) return Refs.NULL;
+        for (String name : call(heap -> heap.listRoots("", 100))) {
+            Ref root = this.<@Nullable Ref>call(heap -> heap.getRoot(name));
+            if (root == null || !shadows.held().containsLong(root.id()) || shadows.isImmutable(root.id())) continue;
+            View view = call(heap -> heap.read(root));
+            if (view.type() >= ObjectLayout.FIRST_RESERVED_TYPE || view.refCount() == 0) continue;
+            try {
+                int[] shards = cluster.openShards();
+                Ref newer = call(heap -> heap.allocate(Place.onShard(shards[shards.length - 1]), Draft.of()));
+                call(heap -> heap.setRef(root, 0, newer));
+                call(heap -> heap.setRoot(name, null));
+            } catch (HeapFullException | BadArgumentException noRoomOrATable) {
+                continue;
+            }
+            world.count("hold: an orphan points to a newer object");
+            return root.id();
+        }
+        return Refs.NULL;
+    }
+
+    /** A redemption whose outcome is unknown may have used its ticket up, so each try has another. */
+    void attach(long orphan, HoldScene hold) {
+        for (byte[] ticket = hold.ticketFor(orphan); ticket != null; ticket = hold.ticketFor(orphan)) {
+            try {
+                Ref object = await(scope.async().redeem(ticket));
+                call(heap -> heap.setRoot("attached", object));
+                world.count("hold: an orphan is attached");
+                return;
+            } catch (RefusedException | OutcomeUnknownException e) {
+                world.log("an attachment is tried again");
+            }
+        }
     }
 
     /** The cells of this ledger are only ever written all together. */

@@ -67,7 +67,7 @@ final class FoundingFaults {
             world.after(random.spread(200 * MS, 2000 * MS), net.stall(each -> each.type() == type));
         }
         boolean isCue = switch (type) {
-            case STEP_DONE, RELINK, PROBE, PROBE_ACK, DELIVER, INQUIRE, MOVE, MOVE_ACK -> true;
+            case STEP_DONE, HOLDING, RELINK, PROBE, PROBE_ACK, DELIVER, INQUIRE, MOVE, MOVE_ACK -> true;
             case STEP -> random.chance(10);
             case REPLICATION -> phase == null && random.chance(3);
             default -> false;

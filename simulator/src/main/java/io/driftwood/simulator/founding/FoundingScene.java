@@ -42,6 +42,11 @@ public final class FoundingScene {
     private final Moments moments;
     private final @Nullable BackupTaker backups;
 
+    /** A map of the cluster that the copies are of, and whether any founding on them has been a restore. */
+    private ClusterMap formerMap = ClusterMap.EMPTY;
+
+    private boolean hasRestored;
+
     public FoundingScene(
             World world,
             SimulatedNetwork net,
@@ -70,6 +75,7 @@ public final class FoundingScene {
         List<Moment> chosen = moments.choose();
         if (chosen.isEmpty()) return;
         first.close();
+        formerMap = chosen.getLast().map();
         try {
             Remains restored = backups == null ? null : backups.restore();
             if (restored != null) found(restored, firstShadows, false);
@@ -85,6 +91,7 @@ public final class FoundingScene {
         world.log("A CLUSTER IS FOUNDED on " + remains.disks().keySet() + ": "
                 + remains.plan().sources());
         world.count(ancestry.hasLoss() ? "founding: with a loss" : "founding: with no loss");
+        hasRestored |= remains.isRestore();
         if (ancestry.emptied().length > 0) world.count("founding: a shard starts empty");
         remains.mustHave().forEach((shard, end) -> {
             ShardCopy source = remains.plan().sourceOf(shard);
@@ -175,10 +182,11 @@ public final class FoundingScene {
         Oracle oracle = new Oracle(world, shadows, ExternalRoots.NONE);
         oracle.excuse(check.lost);
         oracle.garbage(new LongArrayList());
-        var program = new FoundingAudit(world, net, random.split(), cluster, shadows);
+        var program = new FoundingAudit("auditor", world, net, random.split(), cluster, shadows);
         Ancestry ancestry = cluster.map().ancestry();
         if (ancestry.era() == 0) program.checkTransactionsAreWhole();
         program.readAll();
+        program.checkIds(formerMap, hasRestored);
         // H2, H9. What the first cluster made once the run had salvaged it is left out: that was a third cluster, whose
         // own
         // founding passed over at least so many generations.
@@ -186,16 +194,38 @@ public final class FoundingScene {
                 && Refs.generation(ref) < Character.MAX_VALUE
                 && firstShadows.hasEverHad(ref));
         program.fillLostSlots();
+        long orphan = shadows.hasHold() ? program.orphanAnOldObject() : Refs.NULL;
         program.close();
+        if (shadows.hasHold()) holdAndRelease(orphan, net, cluster, shadows, oracle);
+        awaitNoGarbage(oracle, cluster);
+        for (long ref : shadows.objects())
+            if (shadows.typeOf(ref) == ObjectLayout.MESSAGE)
+                world.fail("a founded cluster withholds a message", Refs.format(ref));
+    }
+
+    /** H10. The oracle takes what is held for roots, so it is newer garbage that must go first. */
+    private void holdAndRelease(
+            long orphan, SimulatedNetwork net, Cluster cluster, ShadowShards shadows, Oracle oracle) {
+        var hold = new HoldScene(world, net, random.split(), cluster, shadows);
+        if (random.chance(50)) hold.restartALeader();
+        long cycles = cluster.fullCycles();
+        awaitNoGarbage(oracle, cluster);
+        if (!world.runUntil(() -> cluster.fullCycles() >= cycles + 2, PATIENCE_NS))
+            world.fail("cycles do not complete under a hold", cluster.describe());
+        if (orphan != Refs.NULL && world.violation() == null) {
+            var program = new FoundingAudit("attacher", world, net, random.split(), cluster, shadows);
+            program.attach(orphan, hold);
+            program.close();
+        }
+        hold.release();
+    }
+
+    private void awaitNoGarbage(Oracle oracle, Cluster cluster) {
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.violation() == null
                         && !oracle.garbage(new LongArrayList()).isEmpty();
                 world.runFor(50 * MS)) {
             if (world.nowNs() >= endNs) world.fail("garbage stays in a founded cluster", cluster.describe());
         }
-
-        for (long ref : shadows.objects())
-            if (shadows.typeOf(ref) == ObjectLayout.MESSAGE)
-                world.fail("a founded cluster withholds a message", Refs.format(ref));
     }
 }

@@ -15,6 +15,7 @@ import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Salvages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,8 @@ record Remains(
         FoundingPlan plan,
         SortedMap<String, SimulatedDisk> disks,
         Map<Integer, LogPosition> mustHave,
-        Map<Integer, LogPosition> secondCopies) {
+        Map<Integer, LogPosition> secondCopies,
+        boolean isRestore) {
     private record Held(ShardCopy copy, LogPosition committed) {}
 
     /** The last of the moments is the truth. Only the shards whose best copy differs from the truth's are said to have a loss. */
@@ -73,12 +75,20 @@ record Remains(
         Set<Integer> absent = new TreeSet<>();
         for (NodeEntry node : former.nodes()) if (!disks.containsKey(node.address())) absent.add(node.id());
         var others = random.pick(List.of(FoundingPlan.OtherCopies.values()));
+        boolean finishesUpgrade = !losses.isEmpty() && former.protocol() < Salvages.SINCE_PROTOCOL && random.chance(70);
+        if (finishesUpgrade) former = former.withProtocol(Salvages.SINCE_PROTOCOL);
         FoundingPlan drawn = FoundingPlan.draw(Cluster.NAME, former, absent, copies, losses, others, random);
+        // The first cluster did go on from these disks.
+        if (losses.isEmpty()) drawn = drawn.asRestore();
         FoundingPlan plan = random.chance(50) ? drawn : drawn.forgetting();
         for (SimulatedDisk disk : disks.values())
             plan.files(SimulatedDisk.BLOCK_BYTES).forEach(disk::put);
         return new Remains(
-                plan, disks, mustHave, others == FoundingPlan.OtherCopies.KEEP ? secondCopies(held) : Map.of());
+                plan,
+                disks,
+                mustHave,
+                others == FoundingPlan.OtherCopies.KEEP ? secondCopies(held) : Map.of(),
+                losses.isEmpty());
     }
 
     private static Map<Integer, LogPosition> secondCopies(List<Held> held) {

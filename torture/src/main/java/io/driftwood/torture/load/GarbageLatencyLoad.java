@@ -58,7 +58,11 @@ final class GarbageLatencyLoad {
         try (Scope scope = session.heap.scope()) {
             for (long id : ids) {
                 Entry entry = session.begin(LoadNames.LITTER, "probe", Long.toString(id));
-                session.call(entry.value(cycles.getAsLong()), Boolean.class, () -> scope.exists(id), is -> is ? 1 : 0);
+                session.call(
+                        entry.value(cycles.getAsLong()),
+                        Boolean.class,
+                        () -> scope.exists(session.heap.objectId(id)),
+                        is -> is ? 1 : 0);
             }
         }
     }

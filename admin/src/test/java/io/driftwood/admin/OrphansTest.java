@@ -1,0 +1,68 @@
+package io.driftwood.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.wire.HeldPage;
+import io.driftwood.wire.HeldPage.Item;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** References below 100 stand for held objects. */
+class OrphansTest {
+    private static Item object(long ref, long... edges) {
+        return new Item(ref, 7, 10, Refs.NULL, edges);
+    }
+
+    private static Item forwarder(long ref, long target) {
+        return new Item(ref, ObjectLayout.FORWARDER, 16, Refs.NULL, new long[] {target});
+    }
+
+    private static List<Orphans.Top> tops(long root, Item... objects) {
+        Orphans orphans = new Orphans();
+        orphans.add(new HeldPage(HeldPage.END, new long[] {root}, new long[0], List.of(objects)));
+        return orphans.tops(ref -> ref < 100);
+    }
+
+    @Test
+    void onlyTheTopOfEachOrphanedGraphIsListedWithAllThatNoRootLeadsTo() {
+        assertEquals(
+                List.of(new Orphans.Top(5, 7, 4, 40), new Orphans.Top(6, 7, 1, 10)),
+                tops(
+                        1,
+                        object(1, 2),
+                        object(2),
+                        object(3, 100),
+                        object(4, 3, 2),
+                        object(5, 4, 99),
+                        object(6),
+                        object(100),
+                        object(101, 6)));
+    }
+
+    @Test
+    void aRingIsListedOnceUnlessSomethingLeadsToIt() {
+        assertEquals(
+                List.of(new Orphans.Top(5, 7, 3, 30), new Orphans.Top(1, 7, 2, 20)),
+                tops(9, object(1, 2), object(2, 1), object(3, 4), object(4, 3), object(5, 4)));
+    }
+
+    @Test
+    void aMigrantIsListedByItsIdAndNotByAPlaceThatItPassedThrough() {
+        Item copy = new Item(100, 7, 10, 1, new long[0]);
+        assertEquals(List.of(new Orphans.Top(1, 7, 1, 10)), tops(9, forwarder(1, 100), forwarder(2, 100), copy));
+        assertEquals(List.of(), tops(1, forwarder(1, 100), forwarder(2, 100), copy));
+    }
+
+    @Test
+    void aVeryLongListNeedsNoDeepStack() {
+        Orphans orphans = new Orphans();
+        List<Item> list = LongStream.rangeClosed(1, 500_000)
+                .mapToObj(ref -> object(ref, ref - 1))
+                .toList();
+        orphans.add(new HeldPage(HeldPage.END, new long[0], new long[0], list));
+        assertEquals(List.of(new Orphans.Top(500_000, 7, 500_000, 5_000_000)), orphans.tops(_ -> true));
+    }
+}
