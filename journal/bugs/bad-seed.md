@@ -1,6 +1,6 @@
 # bad-seed: one stray seed failed a connect, or led it to another cluster
 
-**Status.** Fixed.
+**Status.** Fixed. The fix below has since been replaced by [naming the cluster](../seeds.md).
 
 **Found by** trying faults that users have reported against other systems.
 

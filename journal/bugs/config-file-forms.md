@@ -9,7 +9,7 @@ directory of that name. With `seeds = a, b, c` the nodes ran and could not be fo
 
 **Cause.** The file was read as Java's properties, which have no quotes and no comments after a value. Free text has no wrong form, so nothing objected.
 
-**Fix.** `Setting` reads a value as it was meant, or refuses it. `AddressLists` does so for every list of seeds, `CredentialTexts` for tokens and digests, and `Arguments` for paths.
+**Fix.** `Setting` reads a value as it was meant, or refuses it. `SeedList` does so for every list of seeds, `CredentialTexts` for tokens and digests, and `Arguments` for paths.
 `DataDirectory` keeps a node on the directory that the old reading made, if its data is there, and refuses to start empty beside one.
 
 | option | |

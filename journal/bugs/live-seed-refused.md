@@ -1,6 +1,6 @@
 # live-seed-refused: a program was refused once two of its three seeds had been forgotten
 
-**Status.** Fixed.
+**Status.** Fixed. The fix below has since been replaced by [naming the cluster](../seeds.md).
 
 **Found by** the simulator, and by an independent check.
 

@@ -1,6 +1,6 @@
 # stray-seed-takes-writes: a program joined another cluster, which confirmed its writes
 
-**Status.** Fixed, but for [stray-seed-behind-a-name](stray-seed-behind-a-name.md).
+**Status.** Fixed. The fix below left [stray-seed-behind-a-name](stray-seed-behind-a-name.md), and has been replaced by [naming the cluster](../seeds.md).
 
 **Found by** an independent check.
 
@@ -12,6 +12,6 @@
 
 The first version also refused a program whose cluster had lost and forgotten two of its three seeds, which the simulator's seed 88 showed (`--only collections`). A map says how many nodes its cluster has forgotten, so that many silent seeds are now excused.
 
-**Test.** `SeedsTest.aStraySeedThatAnswersAloneIsNotJoined`.
+**Test.** `SeedsTest.withNoNameAClusterThatLacksAnySeedIsNotJoined`.
 
 **Cost.** A program or a command is refused if more than half of its seeds are silent, and were never nodes of its cluster. The error names them.

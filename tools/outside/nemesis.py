@@ -201,6 +201,7 @@ class Nemesis:
         meanwhile()
         first.join()
         if not any(manual.salvage(self.rig, name, addresses) for _ in range(3)): raise Stuck("salvage has not finished in three more tries")
+        self.rig.salvaged_as[self.rig.name] = name
 
     def _retire(self, *nodes):
         for node in nodes:

@@ -3,30 +3,37 @@ package io.driftwood.admin;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
-import io.driftwood.transport.Address;
-import io.driftwood.transport.AddressLists;
+import io.driftwood.transport.SeedList;
 import io.driftwood.transport.TextFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Which cluster a command is for: the one that its seeds name, or else the one that {@code cluster up} started. */
-public final class ClusterOptions {
+/** Which cluster a command is for: the one that its seeds lead to, or else the one that {@code cluster up} started. */
+public class ClusterOptions {
     public static final String DEFAULT_DIRECTORY = ".driftwood/cluster";
     /** In a local cluster's directory. */
     public static final String SEEDS_FILE = "seeds";
 
+    /** What its nodes are set up with. That stays after a salvage, so that those which it left out can start, and set their data aside. */
+    public static final String NAME_FILE = "name";
+
+    public static final String SALVAGED_NAME_FILE = "salvaged-as";
     public static final String CREDENTIALS_DIRECTORY = "credentials";
 
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     @Option(
             names = "--seeds",
-            paramLabel = "HOST:PORT",
-            description = "Any nodes of the cluster. Default: DRIFTWOOD_SEEDS, or the local cluster.")
+            paramLabel = "NAME@HOST:PORT,...",
+            description =
+                    "The cluster's name, and any of its nodes. Default: DRIFTWOOD_CLUSTER and DRIFTWOOD_SEEDS, or the local cluster.")
     private @Nullable List<String> seeds;
 
     @Option(
@@ -41,6 +48,20 @@ public final class ClusterOptions {
             description = "Of a local cluster, whatever the environment says. Default: " + DEFAULT_DIRECTORY + ".")
     private @Nullable Path given;
 
+    /** For the commands in which {@code --cluster} has no other meaning. */
+    public static final class WithName extends ClusterOptions {
+        @Option(
+                names = "--cluster",
+                paramLabel = "NAME",
+                description = "The cluster's name or id, if the seeds lack it.")
+        private @Nullable String name;
+
+        @Override
+        public SeedList seeds() {
+            return seedsOf(name);
+        }
+    }
+
     private Path directory() {
         return given != null ? given : Path.of(DEFAULT_DIRECTORY);
     }
@@ -52,37 +73,64 @@ public final class ClusterOptions {
     }
 
     /** Null for a local cluster. */
-    private @Nullable List<String> namedSeeds() {
+    private @Nullable SeedList givenSeeds() {
         if (seeds != null && given != null) throw new CommandException("give --seeds or --dir, not both");
         String variable = fromEnvironment("DRIFTWOOD_SEEDS");
-        if (seeds != null) return parse("--seeds", String.join(",", seeds));
-        return variable == null ? null : parse("DRIFTWOOD_SEEDS", variable);
+        if (seeds != null) return parse("--seeds", () -> String.join(",", seeds));
+        return variable == null ? null : parse("DRIFTWOOD_SEEDS", () -> variable);
     }
 
-    /** The seeds that the local cluster in this directory has noted. */
-    public static List<String> readSeeds(Path directory) {
+    /** The seeds that the local cluster in this directory has noted, with its name if it has one. */
+    public static SeedList readSeeds(Path directory) {
         Path file = directory.resolve(SEEDS_FILE);
-        return parse(file.toString(), TextFiles.read(file).replaceAll("#.*", ""));
+        Path salvaged = directory.resolve(SALVAGED_NAME_FILE);
+        Path name = Files.exists(salvaged) ? salvaged : directory.resolve(NAME_FILE);
+        Stream<String> lines = TextFiles.read(file).lines().map(SeedList::withoutComment);
+        return new SeedList(
+                Files.exists(name) ? TextFiles.read(name).strip() : "",
+                parse(file.toString(), () -> lines.collect(Collectors.joining(",")))
+                        .addresses());
     }
 
-    private static List<String> parse(String source, String text) {
+    private static SeedList parse(String source, Supplier<String> text) {
+        SeedList list = from(source, () -> SeedList.parse(text.get()));
+        if (list.addresses().isEmpty()) throw new CommandException(source + " has no address");
+        return list;
+    }
+
+    private static <T> T from(String source, Supplier<T> reading) {
         try {
-            List<Address> addresses = AddressLists.parse(text);
-            if (addresses.isEmpty()) throw new CommandException(source + " has no address");
-            return addresses.stream().map(Address::toString).toList();
+            return reading.get();
         } catch (IllegalArgumentException e) {
             throw new CommandException(source + ": " + e.getMessage());
         }
     }
 
-    public List<String> seeds() {
-        List<String> named = namedSeeds();
-        if (named != null) return named;
-        Path file = directory().resolve(SEEDS_FILE);
-        if (!Files.exists(file))
+    /** The directory of the local cluster, or null if the command has been given seeds. */
+    public @Nullable Path local() {
+        return givenSeeds() == null ? directory() : null;
+    }
+
+    public SeedList seeds() {
+        return seedsOf(null);
+    }
+
+    /** @param name as a flag gives it, or null. Only a name on the command line overrides the variable */
+    public SeedList seedsOf(@Nullable String name) {
+        SeedList list = givenSeeds();
+        if (list == null && !Files.exists(directory().resolve(SEEDS_FILE)))
             throw new CommandException("there is no cluster in " + directory()
                     + ". Give --seeds, or start one with `driftwood cluster up`");
-        return readSeeds(directory());
+        if (list == null) list = readSeeds(directory());
+        String listed = list.cluster();
+        String other = name != null || (seeds != null && !listed.isEmpty())
+                ? name
+                : fromEnvironment(SeedList.CLUSTER_VARIABLE);
+        if (other == null) return list;
+        String source = name != null ? "--cluster" : SeedList.CLUSTER_VARIABLE;
+        return new SeedList(
+                from(source + " and " + list, () -> SeedList.agreed(listed, SeedList.clusterIn(other))),
+                list.addresses());
     }
 
     /** Null if the cluster is not secured. */
@@ -90,7 +138,7 @@ public final class ClusterOptions {
         if (credentials != null) return credentials;
         String variable = fromEnvironment("DRIFTWOOD_CREDENTIALS");
         if (variable != null) return Path.of(variable);
-        if (namedSeeds() != null) return null;
+        if (givenSeeds() != null) return null;
         Path local = directory().resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
         return Files.exists(local) ? local : null;
     }
@@ -105,8 +153,8 @@ public final class ClusterOptions {
                 options().name("driftwood command").lease(PATIENCE).connectTimeout(PATIENCE));
     }
 
-    public static Options options(List<String> seeds, @Nullable Path credentials) {
-        Options options = Options.seeds(seeds).deadline(PATIENCE);
+    public static Options options(SeedList seeds, @Nullable Path credentials) {
+        Options options = Options.seeds(seeds.toString()).deadline(PATIENCE);
         return credentials == null ? options : options.credentials(credentials);
     }
 }

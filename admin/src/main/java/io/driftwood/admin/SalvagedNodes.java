@@ -6,6 +6,7 @@ import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
 import io.driftwood.transport.Address;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Reader;
 import java.io.IOException;
@@ -27,9 +28,11 @@ public final class SalvagedNodes implements Salvage.Nodes {
     private static final int POLL_MS = 200;
 
     private final Operator operator;
+    private final SalvagedSeeds seeds;
     private final long deadlineNs;
 
-    public SalvagedNodes(Operator operator, Duration patience) {
+    public SalvagedNodes(Operator operator, SeedList seeds, Duration patience) {
+        this.seeds = new SalvagedSeeds(seeds);
         this.operator = operator;
         deadlineNs = System.nanoTime() + patience.toNanos();
     }
@@ -52,6 +55,7 @@ public final class SalvagedNodes implements Salvage.Nodes {
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage());
             }
         });
+        seeds.dropStrays(answers);
         return answers;
     }
 

@@ -94,7 +94,12 @@ final class Job implements LoadDriver.Observer {
         try (LocalCluster cluster = LocalCluster.start(options.clusterPlan(directory))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> removeData(cluster)));
             result = run(
-                    options, out, cluster.seeds(), cluster.programCredentials(), new NodeKiller(cluster, out), script);
+                    options,
+                    out,
+                    List.of(cluster.namedSeeds()),
+                    cluster.programCredentials(),
+                    new NodeKiller(cluster, out),
+                    script);
             // A profiler writes its recording when its JVM ends in good order.
             if (!options.nodeJvm.isEmpty()) LocalCluster.stopAll(directory);
         }

@@ -27,7 +27,7 @@ final class BackupCommand implements Runnable {
     private static final long REPORT_EVERY_NS = 2_000_000_000L;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
     @Option(names = "--to", required = true, paramLabel = "DIR", description = "Empty, or not there.")
     private Path to = Path.of("");

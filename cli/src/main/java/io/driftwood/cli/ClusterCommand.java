@@ -64,7 +64,7 @@ final class ClusterCommand {
             LocalCluster cluster = LocalCluster.start(plan.nodeOptions(nodeOptions.toArray(String[]::new)));
             System.out.print(StatusText.summary(cluster.status()));
             System.out.println("Started in " + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");
-            System.out.println("Seeds:        " + String.join(",", cluster.seeds()));
+            System.out.println("Seeds:        " + cluster.namedSeeds());
             if (cluster.programCredentials() != null)
                 System.out.println("Credentials:  " + cluster.programCredentials());
             System.out.println("Metrics:      http://" + cluster.httpAddress(1) + "/metrics, and so on");

@@ -1,7 +1,7 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.CommandException;
-import io.driftwood.transport.AddressLists;
+import io.driftwood.transport.SeedList;
 import io.driftwood.transport.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -88,7 +88,7 @@ final class ConfigFile {
 
     private static boolean isOneSeed(Setting line) {
         try {
-            return AddressLists.parse(line.value()).size() == 1;
+            return SeedList.parse(line.value()).addresses().size() == 1;
         } catch (IllegalArgumentException e) {
             return false; // If it is the line that counts, it is refused there.
         }

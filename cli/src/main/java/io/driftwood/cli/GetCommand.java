@@ -51,7 +51,7 @@ final class GetCommand implements Runnable {
     private boolean isRef;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
     @Override
     public void run() {

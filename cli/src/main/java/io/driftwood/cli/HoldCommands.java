@@ -19,7 +19,7 @@ final class HoldCommands {
 
     abstract static class OnHold implements Callable<Integer> {
         @Mixin
-        private ClusterOptions cluster = new ClusterOptions();
+        private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
         abstract String take(SalvageHold hold) throws InterruptedException;
 

@@ -6,6 +6,7 @@ import io.driftwood.admin.StatusText;
 import io.driftwood.client.Founding;
 import io.driftwood.client.Operator;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -32,14 +33,21 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         NodeSettings.checkClusterName(name);
-        String seed = cluster.seeds().getFirst();
-        try (Operator operator = Operator.connect(cluster.options())) {
+        SeedList seeds = cluster.seedsOf(name);
+        String seed = seeds.addresses().getFirst();
+        long id;
+        try (Operator operator = Operator.connect(ClusterOptions.options(seeds, cluster.credentials()))) {
             var founding = new Founding(operator, name, patience.plus(LISTENING), () -> {});
             if (!founding.exists(seed)) Thread.sleep(LISTENING);
             if (!founding.found(seed))
                 throw new CommandException("the cluster '" + name + "' exists already, so none was founded");
+            id = operator.nodeStatus(seed).cluster();
+        }
+        var founded = new SeedList(Long.toString(id), seeds.addresses());
+        try (Operator operator = Operator.connect(ClusterOptions.options(founded, cluster.credentials()))) {
             ClusterStatus status = OperatorCommands.await(operator, patience, ClusterStatus::ready);
             System.out.println("Founded the cluster '" + name + "'.");
+            System.out.print(StatusCommand.howToConnect(operator.cluster(), status));
             System.out.print(StatusText.summary(status));
         }
         return 0;

@@ -8,7 +8,7 @@ import io.driftwood.bench.DemoCommand;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
-import io.driftwood.transport.AddressLists;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.Build;
 import io.driftwood.wire.VersionRange;
 import java.nio.file.Path;
@@ -99,7 +99,7 @@ public final class Main {
         line.getCommandSpec().version("driftwood " + Build.VERSION + ", protocol " + VersionRange.SPOKEN);
         addHelp(line);
         return line.registerConverter(Duration.class, converter(Units::parseTime))
-                .registerConverter(Address.class, converter(AddressLists::parseOne))
+                .registerConverter(Address.class, converter(SeedList::parseOne))
                 .registerConverter(Path.class, converter(Arguments::path))
                 .setExpandAtFiles(false) // Or a key that begins with @ would be replaced by the words of a file.
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -7,19 +7,24 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.LoopCounts;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.node.SavedCluster;
 import io.driftwood.server.Endpoints;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.disk.ReadOnlyDisk;
+import io.driftwood.server.disk.Seal;
 import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.server.jvm.MemoryPlan;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
-import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Site;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +85,7 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--host",
             paramLabel = "LABEL",
-            description = "Nodes with one label fail together, so they share no shard. Default: the machine's name.")
+            description = "Its physical machine. Nodes with one label share no shard. Required, except on loopback.")
     private @Nullable String host;
 
     @Option(
@@ -350,18 +355,18 @@ final class NodeCommand implements Runnable {
     ServerSettings settings() {
         if (data == null) throw new CommandException("a node needs --data, a directory of its own");
         DataDirectory.checkNoneIsLeftBeside(data);
-        List<Address> addresses = AddressLists.parse(String.join(",", seeds));
-        if (addresses.isEmpty())
+        SeedList list = SeedList.parse(String.join(",", seeds));
+        if (list.addresses().isEmpty())
             throw new CommandException(
                     "a node needs --seeds. For a cluster on this machine, try `driftwood cluster up`");
         if (cluster == null)
             throw new CommandException("a node needs --cluster, the name of the cluster that it is for");
-        var site = new Site(zone.strip(), rack.strip(), host == null ? machineName() : host.strip());
+        var site = new Site(zone.strip(), rack.strip(), host == null ? hostByDefault(data) : host.strip());
         NodeSettings node = NodeSettings.of(
-                        cluster,
+                        SeedList.agreed(cluster, list.cluster()),
                         Objects.requireNonNullElse(advertise, listen).toString(),
                         site.host(),
-                        addresses.stream().map(Address::toString).toList(),
+                        list.addresses(),
                         memoryPlan().objectBytes())
                 .at(site)
                 .withElectionNs(election.toNanos())
@@ -375,6 +380,31 @@ final class NodeCommand implements Runnable {
                         .withLease(leaseRange()));
         return new ServerSettings(
                 listen, data, credentials == null ? Credentials.NONE : Credentials.ofNode(credentials), insecure, node);
+    }
+
+    /** In a container the machine's name is the container's own, so three on one machine would pass for three hosts. */
+    private String hostByDefault(Path directory) {
+        if (listen.resolveOwn().getAddress().isLoopbackAddress()) return machineName();
+        String saved = savedHost(directory);
+        if (saved == null)
+            throw new CommandException(
+                    "a new node that listens on " + listen + " needs --host, a label for the physical"
+                            + " machine that it runs on. Give the same one to all nodes on that machine, in containers too");
+        LoggerFactory.getLogger(Server.class)
+                .warn(
+                        "this node is not given `host`, and keeps the label '{}'. Set it to name the physical machine",
+                        saved);
+        return saved;
+    }
+
+    private static @Nullable String savedHost(Path directory) {
+        try {
+            return Files.isDirectory(directory)
+                    ? SavedCluster.hostOn(new ReadOnlyDisk(directory, Seal.measure(directory)))
+                    : null;
+        } catch (IOException e) {
+            throw new CommandException("cannot read " + directory + ": " + e);
+        }
     }
 
     private static String machineName() {

@@ -31,7 +31,7 @@ final class OperatorCommands {
         private final AdminCommand command;
 
         @Mixin
-        private ClusterOptions cluster = new ClusterOptions();
+        private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
         Asking(AdminCommand command) {
             this.command = command;

@@ -11,7 +11,7 @@ import io.driftwood.server.BackupFiles;
 import io.driftwood.server.disk.StagedDirectory;
 import io.driftwood.server.disk.TitledFile;
 import io.driftwood.transport.Address;
-import io.driftwood.transport.AddressLists;
+import io.driftwood.transport.SeedList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,9 +94,7 @@ final class RestoreLayout {
                 ? IntStream.rangeClosed(1, local)
                         .mapToObj(new ClusterPlan(Path.of(""), local).basePort(port)::address)
                         .toList()
-                : AddressLists.parse(Objects.requireNonNull(nodes)).stream()
-                        .map(Address::toString)
-                        .toList();
+                : SeedList.parse(Objects.requireNonNull(nodes)).addresses();
         return RestorePlan.draw(manifest, name, addresses, new SecureRandom());
     }
 
@@ -139,6 +137,7 @@ final class RestoreLayout {
     }
 
     private static String howToStart(RestorePlan plan) {
-        return "Start every node with `cluster = " + plan.name() + "`, and do not run `init`.";
+        return "Start every node with `cluster = " + plan.name()
+                + "`, and do not run `init`. Programs need that name too.";
     }
 }

@@ -20,7 +20,7 @@ final class RootsCommands {
 
     abstract static class Step implements Callable<Integer> {
         @Mixin
-        private ClusterOptions cluster = new ClusterOptions();
+        private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
         abstract String take(ProtectedRoots roots) throws InterruptedException;
 

@@ -4,6 +4,7 @@ import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Foundings;
 import io.driftwood.admin.SalvagedNodes;
+import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Operator;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.salvage.Assessment;
@@ -11,6 +12,8 @@ import io.driftwood.salvage.OperatorsWord;
 import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageException;
+import io.driftwood.transport.SeedList;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,11 +97,16 @@ final class SalvageCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         if (cancel == (name != null)) throw new CommandException("give either --cluster NEW-NAME or --cancel");
         if (name != null) NodeSettings.checkClusterName(name);
+        SeedList given = cluster.seeds();
         List<String> seeds =
-                Stream.concat(cluster.seeds().stream(), added.stream()).toList();
+                Stream.concat(given.addresses().stream(), added.stream()).toList();
         try (Operator operator = Operator.connect(cluster.options().deadline(ANSWER))) {
             var salvage = new Salvage(
-                    new SalvagedNodes(operator, patience), seeds, word(), new SecureRandom(), System.out::println);
+                    new SalvagedNodes(operator, given, patience),
+                    seeds,
+                    word(),
+                    new SecureRandom(),
+                    System.out::println);
             if (name == null)
                 System.out.println("No salvage is under way. Nodes that were thawed: " + salvage.cancel() + ".");
             else if (force) run(salvage, name);
@@ -134,8 +142,11 @@ final class SalvageCommand implements Callable<Integer> {
 
     private void run(Salvage salvage, String newName) throws InterruptedException {
         Salvage.Result successor = salvage.run(newName, accepted);
-        Foundings.await(ClusterOptions.options(successor.nodes(), cluster.credentials()), System.out);
+        Path local = cluster.local();
+        if (local != null) LocalCluster.noteSalvage(local, successor.name());
+        var seeds = new SeedList(Long.toString(successor.cluster()), successor.nodes());
+        Foundings.await(ClusterOptions.options(seeds, cluster.credentials()), System.out);
         System.out.println("The cluster is now '" + successor.name()
-                + "'. Give that name in each node's settings, and restart every program.");
+                + "'. Give that name in each node's settings, and restart every program with it.");
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.cli;
 
+import io.driftwood.transport.SeedList;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,9 +20,6 @@ record Setting(String name, String literal) {
 
     /** A mark within a word, as in {@code rack#1}, is part of it. */
     private static final Pattern COMMENT = Pattern.compile("((^|\\s)#|\\s(;|//|!)|[#;](\\s|$)).*");
-
-    /** A semicolon that an address follows is a separator. */
-    private static final Pattern SEEDS_COMMENT = Pattern.compile("(#|\\s(//|!)|;(?!\\s*\\S+:\\d)).*");
 
     /** If the number were taken for a comment, {@code rack #1} and {@code rack #2} would be one label. */
     private static final Pattern NUMBERED_LABEL = Pattern.compile("([^#;]+\\s#\\d+\\w?)(\\s+[#;].*)?");
@@ -51,13 +49,10 @@ record Setting(String name, String literal) {
         Matcher quoted = QUOTED.matcher(text);
         Matcher numbered = NUMBERED_LABEL.matcher(text);
         String value;
-        if (quoted.matches()) value = inside(quoted).strip();
+        if (name.equals("seeds")) value = SeedList.withoutComment(text).strip();
+        else if (quoted.matches()) value = inside(quoted).strip();
         else if (isLabel() && numbered.matches()) value = unquoted(numbered.group(1));
-        else
-            value = unquoted((name.equals("seeds") ? SEEDS_COMMENT : COMMENT)
-                    .matcher(text)
-                    .replaceFirst("")
-                    .replaceFirst("[\\s,;]+$", ""));
+        else value = unquoted(COMMENT.matcher(text).replaceFirst("").replaceFirst("[\\s,;]+$", ""));
         if (value.matches(".*\\$[({A-Za-z_].*"))
             throw new IllegalArgumentException("variables are not expanded. Write the value out, or give it as a flag");
         return value;
@@ -70,7 +65,6 @@ record Setting(String name, String literal) {
     }
 
     private String unquoted(String value) {
-        if (name.equals("seeds")) return value; // Each of them may have quotes of its own.
         if (value.matches("[" + QUOTES + "].*|.*[" + QUOTES + "]"))
             throw new IllegalArgumentException("its quotes must be a pair, around the whole value");
         if (value.matches(

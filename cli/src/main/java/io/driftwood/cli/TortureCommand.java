@@ -77,7 +77,7 @@ final class TortureCommand implements Callable<Integer> {
 
     @Option(
             names = "--cluster",
-            paramLabel = "HOST:PORT",
+            paramLabel = "NAME@HOST:PORT",
             split = ",",
             description = "Only loads and checks an existing cluster, which somebody else may be breaking.")
     List<String> cluster = new ArrayList<>();

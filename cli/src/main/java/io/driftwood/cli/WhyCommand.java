@@ -21,7 +21,7 @@ final class WhyCommand implements Callable<Integer> {
     private String text = "";
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private ClusterOptions.WithName cluster = new ClusterOptions.WithName();
 
     @Override
     public Integer call() throws InterruptedException {

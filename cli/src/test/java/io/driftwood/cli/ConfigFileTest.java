@@ -147,6 +147,14 @@ class ConfigFileTest {
                 "a:1;b:2;c:3",
                 "a:1; b:2; c:3",
                 "a:1 ; b:2 ; c:3 ; all three",
+                "\"a:1\"; \"b:2\"; \"c:3\"",
+                "'a:1';'b:2';'c:3'; # three",
+                "\u201Ca:1\u201D ; b:2 ; c:3",
+                "a:1; ; b:2;; c:3",
+                "\"a:1,b:2,c:3\" ; d:4 was retired",
+                "a:1,b:2,c:3 # d:4",
+                "a:1,b:2,c:3 ; rack1",
+                "c@a:1,b:2,c:3",
                 "a:1,,b:2,c:3,",
                 "[a:1, b:2, c:3]",
                 "[\"a:1\", \"b:2\", \"c:3\"]",
@@ -160,6 +168,26 @@ class ConfigFileTest {
         assertEquals(
                 SEEDS,
                 read("", "", "--seeds", "a:1, b:2", "--seeds=c:3\r").node().seeds());
+    }
+
+    @Test
+    void whatMayBeEitherASeedOrACommentIsRefusedWithBothCorrections() {
+        refused(
+                "write `a:1,b:2 # \"c:3\"`, and if not, `a:1,b:2,c:3`",
+                () -> read("seeds", "seeds = \"a:1,b:2\"; \"c:3\""));
+        refused("`a:1,b:PORT,c:3`", () -> read("seeds", "seeds = a:1; b; c:3"));
+        refused("`a:1,b:2,10.0.0.3:PORT`", () -> read("seeds", "seeds = a:1; b:2; 10.0.0.3"));
+        refused("two clusters are named, 'c' and 'd'", () -> read("seeds", "seeds = d@a:1,b:2,c:3"));
+    }
+
+    @Test
+    void aNewNodeThatListensBeyondLoopbackMustBeGivenItsHost() throws IOException {
+        String beyond = "listen = 0.0.0.0:7400\nadvertise = a:1\ninsecure = true";
+        refused("needs --host", () -> read("host", beyond));
+        withData(data);
+        refused("needs --host", () -> read("host", beyond));
+        assertEquals("rack1", read("", beyond).node().site().host());
+        assertFalse(read("host", "listen = 127.0.0.1:7400").node().site().host().isEmpty());
     }
 
     @Test

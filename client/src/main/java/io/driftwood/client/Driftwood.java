@@ -46,7 +46,7 @@ public final class Driftwood implements AutoCloseable {
         timeoutNs = Options.nanos(options.deadline);
     }
 
-    /** Connects with the default options, given some nodes as {@code host:port}. */
+    /** Connects with the default options, given some nodes as {@link Options#seeds(String...)} takes them. */
     public static Driftwood connect(String... seeds) {
         return connect(Options.seeds(seeds));
     }
@@ -55,7 +55,7 @@ public final class Driftwood implements AutoCloseable {
      * Joins the cluster as a new program, and returns when it can be used.
      *
      * @throws RefusedException if the cluster is not there, or not ready, in time
-     * @throws BadArgumentException if it does not accept the credentials
+     * @throws BadArgumentException if it does not accept the credentials, or is not the one that is {@link Options#cluster named}
      */
     public static Driftwood connect(Options options) {
         Options own = options.forNewClient();

@@ -117,7 +117,8 @@ final class Engine implements Actor {
                 first == null ? null : first.program,
                 network,
                 options.seeds,
-                first == null ? options.cluster : first.cluster(),
+                options.cluster,
+                first == null ? options.joinedCluster : first.cluster(),
                 this::mapChanged,
                 this::expired);
         index = program.loopIndex();

@@ -37,7 +37,8 @@ public final class Operator implements AutoCloseable {
 
     /** Returns at once: nodes are dialled when there is something to ask. */
     public static Operator connect(Options options) {
-        return new Operator(Connection.open(options, Link.Role.OPERATOR), Options.nanos(options.deadline), true);
+        return new Operator(
+                Connection.open(options.forNewClient(), Link.Role.OPERATOR), Options.nanos(options.deadline), true);
     }
 
     /** See {@link Driftwood#embed}. */
@@ -63,6 +64,21 @@ public final class Operator implements AutoCloseable {
 
     public CompletableFuture<ClusterStatus> nodeStatusAsync(String address) {
         return ask(Options.checkAddress(address), AdminCommand.NODE_STATUS, "", Operator::readStatus);
+    }
+
+    /** The name of the cluster that has answered, or its id if its release tells no name. Empty until a seed has given its map. */
+    public String cluster() {
+        return engine.program.seeds().name();
+    }
+
+    /** The name of the cluster that the node at this address is for, or empty if its release tells none. */
+    public String clusterAt(String address) {
+        engine.checkMayBlock();
+        return engine.await(ask(
+                Options.checkAddress(address),
+                AdminCommand.NODE_STATUS,
+                "",
+                answer -> engine.program.seeds().nameAt(address)));
     }
 
     /** Asks for a cycle to start soon. {@link ClusterStatus#fullCycles} shows when one has completed. */

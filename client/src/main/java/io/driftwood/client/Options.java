@@ -2,8 +2,8 @@ package io.driftwood.client;
 
 import io.driftwood.transport.Address;
 import io.driftwood.transport.AddressBook;
-import io.driftwood.transport.AddressLists;
 import io.driftwood.transport.Credentials;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.Utf8;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
+/** How to connect. Each method gives a changed copy: {@code Options.seeds("freight-1@10.0.0.1:7400").name("planner-3")}. */
 public final class Options {
     static final long NEVER = -1;
 
@@ -24,8 +24,11 @@ public final class Options {
 
     final List<String> seeds;
 
-    /** The only cluster that may be joined, or 0. */
-    long cluster;
+    /** The name or the id of the only cluster that may be joined, or empty. */
+    String cluster = "";
+
+    /** The id of the one that an earlier program of the client has joined, or 0. */
+    long joinedCluster;
 
     /** Shared by all the connections of one client, and by no others. Null until it connects. */
     @Nullable
@@ -54,25 +57,30 @@ public final class Options {
     }
 
     /**
-     * Nodes to ask for the cluster's map, each as {@code host:port}, singly or joined by commas. Any one that is up will do. If
-     * they are of different clusters, the one that most of them answer for is joined.
+     * Nodes to ask for the cluster's map, each as {@code host:port}, singly or joined by commas. Any one that is up will do. The
+     * {@link #cluster cluster's name} may come first, as in {@code freight-1@10.0.0.1:7400,10.0.0.2:7400}.
      */
     public static Options seeds(String... addresses) {
         return seeds(List.of(addresses));
     }
 
     public static Options seeds(List<String> addresses) {
-        List<String> each;
-        try {
-            each = addresses.stream()
-                    .flatMap(joined -> AddressLists.parse(joined).stream())
-                    .map(Address::toString)
-                    .toList();
-        } catch (IllegalArgumentException e) {
-            throw new BadArgumentException(String.valueOf(e.getMessage()));
-        }
-        if (each.isEmpty()) throw new BadArgumentException("give the address of at least one node, as host:port");
-        return new Options(each);
+        SeedList list = checked(() -> SeedList.parse(String.join(",", addresses)));
+        if (list.addresses().isEmpty())
+            throw new BadArgumentException("give the address of at least one node, as host:port");
+        Options options = new Options(list.addresses());
+        options.cluster = list.cluster();
+        return options;
+    }
+
+    /**
+     * The only cluster that may be joined, by its name or its id. Unless this or the seeds give one, it is taken from the variable
+     * {@code DRIFTWOOD_CLUSTER}. It may be left out only if every seed is on loopback, and is a node of the cluster.
+     */
+    public Options cluster(String nameOrId) {
+        Options changed = copy();
+        changed.cluster = checked(() -> SeedList.agreed(cluster, SeedList.clusterIn(nameOrId)));
+        return changed;
     }
 
     /** What the cluster's status calls this program. */
@@ -234,25 +242,26 @@ public final class Options {
 
     private Options with(Supplier<Credentials> credentials) {
         Options changed = copy();
-        try {
-            changed.credentials = credentials.get();
-        } catch (IllegalArgumentException e) {
-            throw new BadArgumentException(String.valueOf(e.getMessage()));
-        }
+        changed.credentials = checked(credentials);
         return changed;
     }
 
     static String checkAddress(String address) {
-        try {
-            Address.parse(address);
-        } catch (IllegalArgumentException e) {
-            throw new BadArgumentException(String.valueOf(e.getMessage()));
-        }
+        checked(() -> Address.parse(address));
         return address;
     }
 
+    private static <T> T checked(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (IllegalArgumentException e) {
+            throw new BadArgumentException(String.valueOf(e.getMessage()));
+        }
+    }
+
     Options forNewClient() {
-        Options changed = copy();
+        String variable = System.getenv().getOrDefault(SeedList.CLUSTER_VARIABLE, "");
+        Options changed = cluster.isEmpty() && !variable.isBlank() ? cluster(variable) : copy();
         changed.addresses = new AddressBook();
         return changed;
     }
@@ -262,7 +271,7 @@ public final class Options {
         Stream<String> addresses =
                 Stream.concat(seeds.stream(), known.nodes.stream().map(Node::address));
         Options changed = copy(addresses.distinct().toList());
-        changed.cluster = known.cluster;
+        changed.joinedCluster = known.cluster;
         return changed;
     }
 
@@ -273,6 +282,7 @@ public final class Options {
     private Options copy(List<String> seeds) {
         Options copy = new Options(seeds);
         copy.cluster = cluster;
+        copy.joinedCluster = joinedCluster;
         copy.addresses = addresses;
         copy.name = name;
         copy.leaseMs = leaseMs;

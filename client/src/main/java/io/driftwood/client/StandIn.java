@@ -27,7 +27,7 @@ final class StandIn {
         try {
             loop.runHere(() -> {
                 Engine engine = new Engine(options, loop, loop, loop::wake, loop);
-                loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program::unresolved);
+                loop.onRefused(engine.program::turnedAwayBy).onUnresolved(engine.program.seeds()::unresolved);
                 engine.whenExpired(() -> isOut.set(true));
                 engine.start(() -> engine.program.leaveFor(dead, TIMEOUT_NS, left), left);
                 return engine;

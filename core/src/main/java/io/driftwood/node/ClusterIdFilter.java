@@ -50,8 +50,8 @@ final class ClusterIdFilter implements Network {
     }
 
     @Override
-    public void offer(VersionRange versions) {
-        network.offer(versions);
+    public void offer(VersionRange versions, String cluster) {
+        network.offer(versions, cluster);
     }
 
     @Override

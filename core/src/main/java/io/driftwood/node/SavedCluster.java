@@ -35,6 +35,15 @@ public record SavedCluster(String address, String name, long founding, ClusterId
         return new SavedCluster(saved == null ? "" : saved.address, plan.name(), 0, plan.identity());
     }
 
+    /** The label of the host of the node that last ran on a disk which no node has open, or null if it has been in no cluster. It blocks. */
+    public static @Nullable String hostOn(Disk disk) {
+        var records = Storage.recordsOn(new DiskPart(disk, 0));
+        checkReadable(records.apply(RECORD), VersionRange.SPOKEN);
+        SavedCluster saved = loadFrom(records);
+        ClusterMap.NodeEntry own = saved == null ? null : saved.map().nodeAt(saved.address);
+        return own == null ? null : own.host();
+    }
+
     /** Null if the disk is nobody's yet. */
     static @Nullable SavedCluster load(Storage storage) {
         return loadFrom(storage::record);
@@ -51,7 +60,10 @@ public record SavedCluster(String address, String name, long founding, ClusterId
      * @throws IllegalArgumentException if that is later than these
      */
     static void checkReadable(Storage storage, VersionRange spoken) {
-        byte[] saved = storage.record(RECORD);
+        checkReadable(storage.record(RECORD), spoken);
+    }
+
+    private static void checkReadable(byte @Nullable [] saved, VersionRange spoken) {
         if (saved != null) spoken.checkCanRead(Reader.of(saved).u16());
     }
 

@@ -115,7 +115,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     public Options options() {
-        return Options.seeds(seeds());
+        return Options.seeds(seeds()).cluster(clusterName());
     }
 
     /** A new program. It is closed with the cluster, if not before. */

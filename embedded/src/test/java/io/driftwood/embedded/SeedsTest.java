@@ -1,6 +1,5 @@
 package io.driftwood.embedded;
 
-import static io.driftwood.embedded.LossyCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,12 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
-import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,12 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** No seed that is dead, silent, foreign or of another version fails a connect, or a command, that another seed would serve. */
+/** No seed that is dead, silent, foreign or of another version fails a connect, or a command, that another seed would serve, or leads it astray. */
 @WithDriftwood
 class SeedsTest {
     private static final String DEAD = "127.0.0.1:1";
@@ -69,12 +68,19 @@ class SeedsTest {
                 refusing("this cluster requires TLS and credentials"));
     }
 
+    private static String nameOf(EmbeddedCluster cluster) {
+        try (Operator operator = Operator.connect(cluster.options())) {
+            operator.status();
+            return operator.cluster();
+        }
+    }
+
     /** With each seed first in turn. */
     private static void assertServedBy(EmbeddedCluster cluster, List<String> given) {
         List<String> seeds = new ArrayList<>(given);
         for (int i = 0; i < seeds.size(); i++) {
             Collections.rotate(seeds, 1);
-            Options options = Options.seeds(seeds).connectTimeout(Duration.ofSeconds(5));
+            Options options = Options.seeds(seeds).cluster(nameOf(cluster)).connectTimeout(Duration.ofSeconds(5));
             try (Driftwood heap = Driftwood.connect(options);
                     Operator operator = Operator.connect(options)) {
                 assertEquals(
@@ -101,30 +107,55 @@ class SeedsTest {
     void aSeedThatIsStillStartingIsWaitedForThoughAnotherHasRefused(EmbeddedCluster cluster) throws Exception {
         cluster.node(3).stop();
         var connected = Driftwood.connectAsync(
-                Options.seeds(refusing(OTHER_VERSION), cluster.node(3).address()));
+                Options.seeds(refusing(OTHER_VERSION), cluster.node(3).address())
+                        .cluster(nameOf(cluster)));
         Thread.sleep(1000);
         cluster.node(3).start();
         connected.join().close();
     }
 
     @Test
-    void aSeedOfAnotherClusterIsOutvotedAndATieIsAnError(EmbeddedCluster cluster) {
+    void theNamedClusterIsJoinedHoweverManySeedsAreOfAnother(EmbeddedCluster cluster) {
         try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            String stranger = other.node(1).address();
-            for (int i = 0; i < 5; i++)
-                assertServedBy(
-                        cluster,
-                        List.of(
-                                stranger,
-                                cluster.node(1).address(),
-                                cluster.node(2).address()));
-
-            var tie = assertThrows(
-                    BadArgumentException.class,
-                    () -> Driftwood.connect(stranger, DEAD, cluster.node(1).address()));
-            assertTrue(String.valueOf(tie.getMessage()).contains("of different clusters"), tie.getMessage());
-            assertTrue(String.valueOf(tie.getMessage()).contains(stranger), tie.getMessage());
+            List<String> seeds = new ArrayList<>(other.seeds());
+            seeds.add(cluster.node(1).address());
+            assertServedBy(cluster, seeds);
             assertEquals(List.of(), other.status().programs());
+        }
+    }
+
+    @Test
+    void aClusterMayBeNamedBeforeItsSeedsOrByItsId(EmbeddedCluster cluster) {
+        for (Object name : List.of(nameOf(cluster), cluster.status().cluster())) {
+            try (Driftwood heap =
+                    Driftwood.connect(name + "@" + DEAD + "," + cluster.node(1).address())) {
+                assertEquals(nameOf(cluster), heap.operator().cluster());
+            }
+        }
+    }
+
+    @Test
+    void aSeedOfAnotherClusterIsNotJoinedThoughItAloneAnswers(EmbeddedCluster other) throws IOException {
+        String stray = other.node(1).address();
+        for (String wanted : List.of("mine", "12345"))
+            for (String own : List.of(DEAD, saying(new byte[0])))
+                assertNotJoined(other, "the cluster there is '" + nameOf(other) + "'", wanted + "@" + own, stray);
+    }
+
+    @Test
+    void ifEverySeedIsOfAnotherClusterThatIsSaidAtOnce(EmbeddedCluster other) {
+        assertThrows(
+                BadArgumentException.class,
+                () -> Driftwood.connect(Options.seeds(other.seeds()).cluster("mine")));
+    }
+
+    @Test
+    void nodesOnLoopbackNeedNoNameHoweverTheyAreSpelt(EmbeddedCluster cluster) {
+        String seeds = String.join(",", cluster.seeds());
+        for (String spelt : List.of(seeds, seeds.replace("127.0.0.1", "localhost"))) {
+            try (Driftwood heap = Driftwood.connect(spelt)) {
+                assertEquals(nameOf(cluster), heap.operator().cluster());
+            }
         }
     }
 
@@ -148,83 +179,34 @@ class SeedsTest {
     @Test
     void aQuestionForANodeThatRefusesFailsAloneAndAtOnce(EmbeddedCluster cluster) throws IOException {
         String refuser = refusing(OTHER_VERSION);
-        try (Operator operator =
-                Operator.connect(Options.seeds(refuser, cluster.node(1).address()))) {
+        try (Operator operator = Operator.connect(
+                Options.seeds(refuser, cluster.node(1).address()).cluster(nameOf(cluster)))) {
             assertThrows(BadArgumentException.class, () -> operator.nodeStatus(refuser));
             assertEquals(cluster.status().cluster(), operator.status().cluster());
         }
     }
 
     @Test
-    void aStraySeedThatAnswersAloneIsNotJoined() throws IOException {
-        try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            assertNotJoined(saying(new byte[0]), DEAD, other.node(1).address());
-        }
+    void withNoNameAClusterThatLacksAnySeedIsNotJoined(EmbeddedCluster other) throws IOException {
+        String stray = other.node(1).address();
+        String advice = "is not one of its nodes. If you mean the one there, give the seeds as " + nameOf(other) + "@";
+        assertNotJoined(other, advice, DEAD, stray);
+        assertNotJoined(other, advice, saying(new byte[0]), DEAD, stray.replace("127.0.0.1", "localhost"));
+        assertNotJoined(other, advice, refusing("the token is wrong"), refusing("the token is wrong"), stray);
     }
 
-    @Test
-    void norIsOneThatIsKnownByAnotherNameThanItsOwn() throws IOException {
-        try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            assertNotJoined(saying(new byte[0]), DEAD, other.node(1).address().replace("127.0.0.1", "localhost"));
-        }
-    }
-
-    @Test
-    void norOneThatAloneAdmitsTheClient(EmbeddedCluster other) throws IOException {
-        assertNotJoined(
-                refusing("the token is wrong"),
-                refusing("the token is wrong"),
-                other.node(1).address());
-    }
-
-    @Test
-    void norOneWhoseClusterHasForgottenOtherNodesThanThose() throws IOException {
-        try (EmbeddedCluster other = EmbeddedCluster.start(4, 64);
-                Operator operator = Operator.connect(other.options())) {
-            String retired = other.node(4).address();
-            operator.ask(AdminCommand.DRAIN, retired);
-            await(() -> other.status().nodes().stream().anyMatch(node -> node.state() == NodeState.DRAINED));
-            other.node(4).stop();
-            String live = other.node(1).address();
-            await(() -> operator.askAsync(AdminCommand.FORGET, retired)
-                    .handle((_, refusal) -> refusal == null)
-                    .join());
-            long version = other.status().mapVersion();
-            await(() -> operator.nodeStatus(live).mapVersion() >= version);
-
-            assertNotJoined(saying(new byte[0]), DEAD, live);
-            assertServedBy(other, List.of(retired, DEAD, live));
-        }
-    }
-
-    @Test
-    @KnownBug("stray-seed-behind-a-name")
-    void norOneOfTwo(EmbeddedCluster other) {
-        assertNotJoined(DEAD, other.node(1).address());
-    }
-
-    @Test
-    void seedsThatAreDownBreakATieForTheClusterThatListsThem(EmbeddedCluster cluster) {
-        try (EmbeddedCluster other = EmbeddedCluster.start()) {
-            cluster.node(3).stop();
-            assertServedBy(
-                    cluster,
-                    List.of(
-                            other.node(1).address(),
-                            cluster.node(1).address(),
-                            cluster.node(3).address()));
-        } finally {
-            cluster.node(3).start();
-        }
-    }
-
-    private void assertNotJoined(String... seeds) {
-        Options options = Options.seeds(seeds).connectTimeout(Duration.ofSeconds(5));
+    /** Neither a program nor a command gets through to it. */
+    private static void assertNotJoined(EmbeddedCluster other, String why, String... seeds) {
+        Duration patience = Duration.ofSeconds(2);
+        Options options = Options.seeds(seeds).connectTimeout(patience).deadline(patience);
         var refusal = assertThrows(
-                RefusedException.class, () -> Driftwood.connect(options).close());
-        assertTrue(String.valueOf(refusal.getMessage()).contains("may be of another cluster"), refusal.getMessage());
-        try (Operator operator = Operator.connect(options.deadline(Duration.ofSeconds(2)))) {
-            assertThrows(RefusedException.class, operator::status);
+                DriftwoodException.class, () -> Driftwood.connect(options).close());
+        assertTrue(String.valueOf(refusal.getMessage()).contains(why), refusal.getMessage());
+        try (Operator operator = Operator.connect(options)) {
+            var maintenance = operator.askAsync(AdminCommand.MAINTENANCE, "60000 node 1");
+            assertThrows(DriftwoodException.class, operator::status);
+            assertThrows(CompletionException.class, maintenance::join);
         }
+        assertEquals(List.of(), other.status().programs());
     }
 }

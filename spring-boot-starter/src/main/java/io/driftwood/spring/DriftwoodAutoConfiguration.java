@@ -76,7 +76,7 @@ public final class DriftwoodAutoConfiguration {
     Options driftwoodOptions(DriftwoodProperties properties, ConfigurableEnvironment environment) {
         if (properties.embedded().enabled()) throw new IllegalStateException(whyNoEmbeddedCluster());
         BareDurations.refuse(environment);
-        return properties.applyTo(properties.cluster(new OwnProperties(environment)), applicationName(environment));
+        return properties.applyTo(properties.connection(new OwnProperties(environment)), applicationName(environment));
     }
 
     private static String whyNoEmbeddedCluster() {

@@ -1,6 +1,7 @@
 package io.driftwood.spring;
 
 import io.driftwood.client.Options;
+import io.driftwood.transport.SeedList;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.springframework.boot.context.properties.source.MutuallyExclusiveConfi
 /**
  * The client's {@link Options}, as properties.
  *
+ * @param cluster The name or the id of the only cluster that may be joined. It may come before the seeds instead, as name@host:port.
  * @param seeds Nodes to ask for the cluster's map, each as host:port. Any one that is up will do.
  * @param name What the cluster's status calls this program. By default, the application's name.
  * @param deadline How long a call may take before it is refused or its outcome is unknown.
@@ -26,6 +28,7 @@ import org.springframework.boot.context.properties.source.MutuallyExclusiveConfi
  */
 @ConfigurationProperties("driftwood")
 public record DriftwoodProperties(
+        @Nullable String cluster,
         @DefaultValue List<String> seeds,
         @Nullable String name,
         @DefaultValue("5s") Duration deadline,
@@ -42,6 +45,7 @@ public record DriftwoodProperties(
     /** A property that is blank, as a template or {@code ${TOKEN:}} leaves it, is not set. So none is a primitive. */
     public DriftwoodProperties {
         seeds = seeds.stream().filter(seed -> !seed.isBlank()).toList();
+        cluster = unlessBlank(cluster);
         name = unlessBlank(name);
         credentials = credentials == null || credentials.getPath().isBlank() ? null : credentials;
         authority = unlessBlank(authority);
@@ -66,11 +70,11 @@ public record DriftwoodProperties(
             @DefaultValue("256") Integer megabytes) {}
 
     /** For the cluster that the properties name. */
-    Options cluster(OwnProperties own) {
-        List<String> seeds = own.seeds(this.seeds);
+    Options connection(OwnProperties own) {
+        SeedList seeds = own.seeds(cluster, this.seeds);
         File credentials = own.credentials(this.credentials);
-        if (seeds.isEmpty())
-            throw new IllegalStateException("set driftwood.seeds to some nodes of the cluster, as host:port,"
+        if (seeds.addresses().isEmpty())
+            throw new IllegalStateException("set driftwood.seeds to some nodes of the cluster, as name@host:port,"
                     + " or in a test set driftwood.embedded.enabled=true");
         MutuallyExclusiveConfigurationPropertiesException.throwIfMultipleNonNullValuesIn(given -> {
             given.put("driftwood.credentials", credentials);
@@ -78,7 +82,7 @@ public record DriftwoodProperties(
         });
         if ((authority == null) != (token == null))
             throw new IllegalStateException("driftwood.authority and driftwood.token must be set together");
-        Options options = Options.seeds(seeds);
+        Options options = Options.seeds(seeds.toString());
         if (authority != null && token != null) return options.credentials(authority, token);
         return credentials == null ? options : options.credentials(credentials.toPath());
     }

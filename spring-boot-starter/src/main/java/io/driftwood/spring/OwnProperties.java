@@ -1,5 +1,6 @@
 package io.driftwood.spring;
 
+import io.driftwood.transport.SeedList;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.springframework.core.env.SystemEnvironmentPropertySource;
 
 /**
  * What the application's properties would be without the environment's variables. An operator exports {@code
- * DRIFTWOOD_SEEDS} and {@code DRIFTWOOD_CREDENTIALS} for the command, and Spring would let them override the file of any
+ * DRIFTWOOD_CLUSTER}, {@code DRIFTWOOD_SEEDS} and {@code DRIFTWOOD_CREDENTIALS} for the command, and Spring would let them override the file of any
  * application that is started in that shell. So they may supply what the application leaves open, but not contradict it.
  */
 final class OwnProperties {
@@ -30,16 +31,32 @@ final class OwnProperties {
                 ConfigurationPropertySources.from(sources), new PropertySourcesPlaceholdersResolver(environment));
     }
 
-    /** @param bound as Spring has them, from all its sources. None, from a blank variable, overrides nothing */
-    List<String> seeds(List<String> bound) {
-        List<String> own = binder.bind("driftwood.seeds", Bindable.listOf(String.class)).orElse(List.of()).stream()
-                .map(String::strip)
-                .filter(seed -> !seed.isEmpty())
-                .toList();
-        if (bound.isEmpty()) return own;
-        if (!own.isEmpty() && !bound.stream().map(String::strip).allMatch(own::contains))
-            throw disagreement("DRIFTWOOD_SEEDS", String.join(",", bound), "driftwood.seeds", String.join(",", own));
-        return bound;
+    /** The arguments are as Spring has them, from all its sources. A blank variable overrides nothing. */
+    SeedList seeds(@Nullable String boundCluster, List<String> boundSeeds) {
+        SeedList bound = parse("", boundSeeds);
+        SeedList own = parse(
+                binder.bind("driftwood.cluster", String.class).orElse(""),
+                binder.bind("driftwood.seeds", Bindable.listOf(String.class)).orElse(List.of()));
+        if (differ(own.cluster(), bound.cluster())
+                || (!own.addresses().isEmpty() && !own.addresses().containsAll(bound.addresses())))
+            throw disagreement("DRIFTWOOD_SEEDS", String.join(",", boundSeeds), "driftwood.seeds", own.toString());
+        String named = parse(boundCluster, List.of()).cluster();
+        if (differ(own.cluster(), named))
+            throw disagreement(SeedList.CLUSTER_VARIABLE, named, "driftwood.cluster", own.cluster());
+        return new SeedList(
+                SeedList.agreed(SeedList.agreed(own.cluster(), named), bound.cluster()),
+                (bound.addresses().isEmpty() ? own : bound).addresses());
+    }
+
+    private static boolean differ(String name, String other) {
+        return !name.isEmpty() && !other.isEmpty() && !name.equals(other);
+    }
+
+    /** Spring has split the list at its commas, even between brackets or quotes. */
+    private static SeedList parse(@Nullable String cluster, List<String> seeds) {
+        SeedList list = SeedList.parse(String.join(",", seeds));
+        if (cluster == null || cluster.isBlank()) return list;
+        return new SeedList(SeedList.agreed(list.cluster(), SeedList.clusterIn(cluster)), list.addresses());
     }
 
     @Nullable

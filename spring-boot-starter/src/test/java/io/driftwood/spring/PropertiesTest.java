@@ -28,9 +28,11 @@ class PropertiesTest {
 
     private final List<String> each;
     private final String seeds;
+    private final String id;
 
     PropertiesTest(EmbeddedCluster cluster) {
         each = cluster.seeds();
+        id = Long.toString(cluster.status().cluster());
         seeds = String.join(",", each);
     }
 
@@ -70,7 +72,26 @@ class PropertiesTest {
     }
 
     @Test
-    void norDoTheirCredentials() {
+    void norDoesTheirClustersName() {
+        Map<String, Object> shell = Map.of("DRIFTWOOD_CLUSTER", "theirs");
+        for (Map<String, Object> file : List.<Map<String, Object>>of(
+                Map.of("driftwood.seeds", seeds, "driftwood.cluster", "ours"),
+                Map.of("driftwood.seeds", "ours@" + seeds)))
+            refuses(application(file, shell), "DRIFTWOOD_CLUSTER=theirs", "driftwood.cluster=ours");
+    }
+
+    @Test
+    void theClusterIsNamedByAPropertyOrBeforeTheSeedsOrByTheVariable() {
+        String listed = "[\"" + ELSEWHERE + "\", \"" + each.get(0) + "\"]";
+        connects(application(Map.of("driftwood.seeds", listed, "driftwood.cluster", id), Map.of()));
+        connects(application(Map.of("driftwood.seeds", id + "@" + listed), Map.of("DRIFTWOOD_CLUSTER", "")));
+        connects(application(Map.of("driftwood.seeds", listed), Map.of("DRIFTWOOD_CLUSTER", id)));
+        refuses(application(Map.of("driftwood.seeds", listed), Map.of()), "the cluster must be named");
+        refuses(application(Map.of("driftwood.seeds", seeds, "driftwood.cluster", "other"), Map.of()), "not 'other'");
+    }
+
+    @Test
+    void anOperatorsCredentialsNeverOverrideTheApplicationsOwn() {
         refuses(
                 application(
                         Map.of("driftwood.seeds", seeds, "driftwood.credentials", "/etc/program"),

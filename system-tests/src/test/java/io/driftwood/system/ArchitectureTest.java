@@ -54,7 +54,7 @@ class ArchitectureTest {
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("embedded", "backup client node server transport"),
-            Map.entry("spring", "client embedded"),
+            Map.entry("spring", "client embedded transport"),
             Map.entry("admin", "client server transport salvage"),
             Map.entry("bench", "admin client freight"),
             Map.entry(

@@ -72,7 +72,9 @@ public record Commands(Path workingDirectory, Map<String, String> environment) {
             var builder = new ProcessBuilder(command)
                     .directory(workingDirectory.toFile())
                     .redirectErrorStream(true);
-            builder.environment().keySet().removeAll(List.of("DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
+            builder.environment()
+                    .keySet()
+                    .removeAll(List.of("DRIFTWOOD_CLUSTER", "DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
             builder.environment().putAll(environment);
             Process process = builder.start();
             var all = new StringBuilder();

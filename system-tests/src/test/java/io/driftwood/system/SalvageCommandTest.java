@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.SalvagedNodes;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Draft;
@@ -18,6 +19,7 @@ import io.driftwood.salvage.OperatorsWord.OldProtocol;
 import io.driftwood.salvage.Salvage;
 import io.driftwood.salvage.SalvageOrder;
 import io.driftwood.salvage.Standing;
+import io.driftwood.transport.SeedList;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
@@ -47,6 +49,7 @@ class SalvageCommandTest {
                 LocalCluster.start(PortRange.planOnOwnPorts(directory.resolve(".driftwood/cluster"), 3))) {
             cluster.awaitSettled(PATIENCE);
             long former = cluster.status().cluster();
+            String formerSeeds = cluster.namedSeeds();
             writeWhileOneNodeIsBehind(cluster);
             cluster.addNode();
             awaitListening(cluster, 3);
@@ -54,6 +57,9 @@ class SalvageCommandTest {
             String salvage = "salvage --cluster second --add " + cluster.address(4);
             driftwood.fails(salvage, "name the rest: --without 1,2");
             salvage += " --without 1,2";
+            driftwood.fails(
+                    salvage + " --seeds other@" + cluster.address(3), "no seed that answers is of the cluster 'other'");
+            driftwood.fails(salvage + " --seeds 127.0.0.1:1," + cluster.address(3), "must be named");
             driftwood.eventuallySucceeds(salvage, "Shard 1 MAY LOSE CONFIRMED WRITES", "--force --accept-loss 0,1,2,3");
             driftwood.fails(salvage + " --force --accept-loss 1", "nothing has been done");
 
@@ -75,12 +81,21 @@ class SalvageCommandTest {
                     status -> status.settled() && status.nodes().size() == 4);
             assertNotEquals(former, cluster.status().cluster());
             assertOnlyTheLastWritesAreLost(cluster);
+            driftwood.succeeds("status", "second@");
+            driftwood.fails("status --seeds " + formerSeeds, "the cluster there is 'second'");
             for (int number = 1; number <= 2; number++) {
                 try (Stream<Path> files = Files.list(cluster.data(number).resolve("set-aside-1"))) {
                     assertTrue(files.anyMatch(
                             file -> String.valueOf(file.getFileName()).startsWith("log-")));
                 }
             }
+        }
+        // As the last release leaves a local cluster that it has salvaged.
+        Files.delete(directory.resolve(".driftwood/cluster").resolve(ClusterOptions.SALVAGED_NAME_FILE));
+        try {
+            driftwood.succeeds("cluster up --memory 256m", "second@");
+        } finally {
+            LocalCluster.stopAll(directory.resolve(".driftwood/cluster"));
         }
     }
 
@@ -120,7 +135,7 @@ class SalvageCommandTest {
     /** The command's own steps, as far as the first node's switch. The other node is stopped, so that it can't hear of that. */
     private static void switchOneNodeOnly(LocalCluster cluster) {
         try (Operator operator = Operator.connect(cluster.options().deadline(Duration.ofSeconds(3)))) {
-            var real = new SalvagedNodes(operator, PATIENCE);
+            var real = new SalvagedNodes(operator, SeedList.parse(cluster.namedSeeds()), PATIENCE);
             var interrupted = new Salvage.Nodes() {
                 @Override
                 public Map<String, Standing> ask(Map<String, SalvageOrder> orders) {

@@ -131,9 +131,11 @@ public final class Torture {
     }
 
     private ClusterAccess access(Testbed testbed) {
-        if (options.isSecured()) return ClusterAccess.with(testbed.seeds(), options.credentialFiles());
+        if (options.isSecured())
+            return ClusterAccess.with(testbed.seeds(), testbed.nameFile(), options.credentialFiles());
         return new ClusterAccess(
                 options.ownsCluster() ? testbed.seeds() : options.existing(),
+                options.ownsCluster() ? testbed.nameFile() : "",
                 options.credentials(),
                 options.credentials());
     }

@@ -47,6 +47,7 @@ final class DialedLink extends SocketLink {
     private boolean wanted;
     private long backoffNs = MIN_BACKOFF_NS;
     private String lastRefusal = "";
+    private String cluster = "";
     private @Nullable InetAddress lastGood;
 
     /** While it is turned away, it shows in turn the current token and the last that was welcomed. */
@@ -66,6 +67,20 @@ final class DialedLink extends SocketLink {
     @Override
     public Role role() {
         return Role.NODE;
+    }
+
+    @Override
+    public String clusterName() {
+        return cluster;
+    }
+
+    @Override
+    public boolean isLoopback() {
+        InetAddress number = Address.parse(address).number();
+        if (number != null) return number.isLoopbackAddress();
+        return name != null
+                && !name.addresses().isEmpty()
+                && name.addresses().stream().allMatch(InetAddress::isLoopbackAddress);
     }
 
     @Override
@@ -221,13 +236,14 @@ final class DialedLink extends SocketLink {
         }
 
         /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
-        boolean isKept(String advertised) {
+        boolean isKept(String advertised, String itsCluster) {
             if (round != of) return false;
             boolean isThatNode = advertised.equals(address);
             // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
             boolean isInDoubt = name != null && isANodesOwnName && !name.isFresh();
             if (!isThatNode && (isInDoubt || !nameLeadsTo(to.getAddress()))) return false;
             round = null;
+            cluster = itsCluster;
             lastGood = to.getAddress();
             hasReachedThatNode = isThatNode;
             isANodesOwnName |= isThatNode;

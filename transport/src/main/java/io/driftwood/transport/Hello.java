@@ -9,13 +9,14 @@ import io.driftwood.wire.Writer;
 /**
  * The first frame of a connection: {@code magic:i32 oldest:u16 role:u8 advertised:string token:string process:i64 newest:u16}.
  * It offers a range of versions, and one that offers only one may leave out the last field.
- * The answer is {@code magic:i32 newest:u16 refusal:string process:i64}. A welcome has no refusal, and ends with {@code advertised:string}. Both
- * keep their form in every version, but for fields at the end, so that any two can tell whether they have one in common.
+ * The answer is {@code magic:i32 newest:u16 refusal:string process:i64}. A welcome has no refusal, and goes on with {@code advertised:string}, and
+ * from version 11 with {@code cluster:string}. Both keep their form in every version, but for fields at the end, so that any two can tell whether they have one in common.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
  * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
+ * @param cluster the name that a node gives in its welcomes. It is no part of the hello
  */
-record Hello(Role role, String advertised, String token, long process, VersionRange versions) {
+record Hello(Role role, String advertised, String token, long process, VersionRange versions, String cluster) {
     static final int MAX_BYTES = 1024;
 
     /** Begins a refusal that may not hold for long. */
@@ -24,7 +25,7 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     private static final int MAGIC = 0x54465244; // "DRFT"
 
     Hello(Role role, String advertised, String token, long process) {
-        this(role, advertised, token, process, VersionRange.SPOKEN);
+        this(role, advertised, token, process, VersionRange.SPOKEN, "");
     }
 
     Writer write() {
@@ -48,7 +49,8 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
                 in.string(),
                 in.string(),
                 in.i64(),
-                new VersionRange(oldest, in.hasMore() ? Math.max(oldest, in.u16()) : oldest));
+                new VersionRange(oldest, in.hasMore() ? Math.max(oldest, in.u16()) : oldest),
+                "");
         if (!ours.overlaps(hello.versions)) throw mismatch(ours, hello.versions);
         return hello;
     }
@@ -60,7 +62,7 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     Writer answer(String refusal) {
         Writer answer =
                 new Writer().i32(MAGIC).u16(versions.newest()).string(refusal).i64(process);
-        return refusal.isEmpty() ? answer.string(advertised) : answer;
+        return refusal.isEmpty() ? answer.string(advertised).string(cluster) : answer;
     }
 
     static String readRefusal(Reader in) {
@@ -79,11 +81,11 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     }
 
     Hello showing(String token) {
-        return new Hello(role, advertised, token, process, versions);
+        return new Hello(role, advertised, token, process, versions, cluster);
     }
 
-    Hello offering(VersionRange next) {
-        return new Hello(role, advertised, token, process, next);
+    Hello offering(VersionRange next, String name) {
+        return new Hello(role, advertised, token, process, next, name);
     }
 
     @Override

@@ -200,7 +200,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         context.credentials.welcomed(attempt.token);
         long process = answer.i64();
         String advertised = answer.string();
-        if (attempt.isKept(advertised)) open(attempt.link(), process, newestVersion);
+        String cluster = answer.hasMore() ? answer.string() : "";
+        if (attempt.isKept(advertised, cluster)) open(attempt.link(), process, newestVersion);
         else close();
     }
 

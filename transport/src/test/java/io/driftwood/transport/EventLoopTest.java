@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,6 +68,15 @@ class EventLoopTest {
     @AfterEach
     void closeLoops() {
         loops.forEach(EventLoop::close);
+    }
+
+    @Test
+    void aLinkSaysWhetherItIsOnLoopbackBeforeItIsDialled() {
+        var links = new CompletableFuture<List<Boolean>>();
+        client.execute(() -> links.complete(Stream.of("127.0.0.9:1", "[::1]:1", "192.0.2.1:1", "not-looked-up.test:1")
+                .map(address -> client.link(address).isLoopback())
+                .toList()));
+        assertEquals(List.of(true, true, false, false), links.join());
     }
 
     private EventLoop node(int port, BiConsumer<Link, byte[]> onFrame) {

@@ -23,6 +23,16 @@ public interface ForwardingLink extends Link {
     }
 
     @Override
+    default String clusterName() {
+        return next().clusterName();
+    }
+
+    @Override
+    default boolean isLoopback() {
+        return next().isLoopback();
+    }
+
+    @Override
     default boolean isConnected() {
         return next().isConnected();
     }

@@ -56,6 +56,16 @@ public interface Link {
         return VersionRange.SPOKEN.newest();
     }
 
+    /** The name of the cluster that the node gave when it last welcomed this link. Empty before that, and from protocol 10. */
+    default String clusterName() {
+        return "";
+    }
+
+    /** Whether all that this outgoing link is known to lead to is on loopback. That is so of any link in memory. */
+    default boolean isLoopback() {
+        return true;
+    }
+
     /** Copies the frame into this link's bounded queue. False means that it was dropped. It never blocks. */
     boolean send(byte[] frame, int offset, int length);
 

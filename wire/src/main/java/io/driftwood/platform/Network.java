@@ -21,8 +21,8 @@ public interface Network {
         return VersionRange.SPOKEN;
     }
 
-    /** From now on a node deals only with peers that speak one of these. */
-    default void offer(VersionRange versions) {}
+    /** From now on a node deals only with peers that speak one of these, and tells them the name of its cluster. */
+    default void offer(VersionRange versions, String cluster) {}
 
     default Grouping grouping() {
         return Grouping.MEASURED;

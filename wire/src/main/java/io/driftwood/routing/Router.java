@@ -54,6 +54,11 @@ public abstract class Router implements Network {
     }
 
     @Override
+    public final void expect(String address) {
+        network.expect(address);
+    }
+
+    @Override
     public final List<String> resolved(String address) {
         return network.resolved(address);
     }

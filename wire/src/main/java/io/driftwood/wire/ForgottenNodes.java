@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The addresses of the nodes that a cluster has forgotten last, by which a program tells its own retired seeds from another
- * cluster's. Every map carries them, so they are only hashes.
+ * The addresses of the nodes that a cluster has forgotten last, as hashes. The programs of protocol 10 tell their own retired seeds from
+ * another cluster's by them. Later programs name their cluster, and nothing else reads these.
  */
 public record ForgottenNodes(List<Integer> hashes) {
     public static final ForgottenNodes NONE = new ForgottenNodes(List.of());
@@ -20,14 +20,6 @@ public record ForgottenNodes(List<Integer> hashes) {
                 before.stream().filter(at -> !staying.contains(at)).map(String::hashCode);
         return new ForgottenNodes(
                 Stream.concat(gone, hashes.stream()).limit(MAX_KEPT).toList());
-    }
-
-    public boolean mayInclude(String address) {
-        return hashes.contains(address.hashCode());
-    }
-
-    public int count() {
-        return hashes.size();
     }
 
     void write(Writer out) {

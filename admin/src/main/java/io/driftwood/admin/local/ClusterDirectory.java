@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** What a {@link LocalCluster} keeps on disk: its name, its seeds, and a directory for each node, of which any may be missing. */
 record ClusterDirectory(Path path) {
-    private static final String NAME_FILE = "name";
     private static final String NODE_PREFIX = "node-";
 
     /** It is there from before the first start until the cluster has been founded, so only a first start founds (F1). */
@@ -56,10 +55,11 @@ record ClusterDirectory(Path path) {
             throw new CommandException("a cluster is already running in " + path);
         String remedy = ", or remove it with `driftwood cluster down --wipe`";
         if (highestNumber() > size
-                || (Files.exists(seedsFile()) && !ClusterOptions.readSeeds(path).equals(seeds)))
+                || (Files.exists(seedsFile())
+                        && !ClusterOptions.readSeeds(path).addresses().equals(seeds)))
             throw new CommandException(
                     path + " has the data of a cluster with other ports or more nodes. Start it as it was" + remedy);
-        if (Files.exists(path.resolve(NAME_FILE)) && !isBeingFounded() && !hasData())
+        if (Files.exists(path.resolve(ClusterOptions.NAME_FILE)) && !isBeingFounded() && !hasData())
             throw new CommandException(
                     path + " had a cluster, and no node has any data now. Put the data back" + remedy);
     }
@@ -74,7 +74,7 @@ record ClusterDirectory(Path path) {
     String prepare(List<String> seeds) throws IOException {
         DurableFiles.createDirectories(path);
         DurableFiles.write(seedsFile(), String.join("\n", seeds) + "\n");
-        Path nameFile = path.resolve(NAME_FILE);
+        Path nameFile = path.resolve(ClusterOptions.NAME_FILE);
         if (!Files.exists(nameFile)) {
             // Data that is there is another release's, or has lost its name. The nodes say which, as they refuse it.
             if (!hasData()) DurableFiles.write(path.resolve(FOUNDING_FILE), "");
@@ -84,8 +84,16 @@ record ClusterDirectory(Path path) {
     }
 
     void adopt(String name, List<String> seeds) throws IOException {
-        DurableFiles.write(path.resolve(NAME_FILE), name + "\n");
+        DurableFiles.write(path.resolve(ClusterOptions.NAME_FILE), name + "\n");
         prepare(seeds);
+    }
+
+    void noteSalvage(String name) {
+        try {
+            DurableFiles.write(path.resolve(ClusterOptions.SALVAGED_NAME_FILE), name + "\n");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns false if the other is no local cluster's. */
@@ -97,7 +105,7 @@ record ClusterDirectory(Path path) {
                 Files.copy(file, path.resolve(backup.path.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
         }
         for (int number : backup.numbers()) Files.createDirectories(path.resolve(NODE_PREFIX + number));
-        Files.writeString(path.resolve(NAME_FILE), name + "\n");
+        Files.writeString(path.resolve(ClusterOptions.NAME_FILE), name + "\n");
         Files.copy(backup.seedsFile(), seedsFile());
         DurableFiles.syncTree(path);
         return true;
@@ -119,9 +127,12 @@ record ClusterDirectory(Path path) {
     void wipe() {
         if (!Files.exists(seedsFile())) return;
         for (int number : numbers()) delete(path.resolve(NODE_PREFIX + number));
-        for (String rest :
-                List.of(ClusterOptions.CREDENTIALS_DIRECTORY, NAME_FILE, FOUNDING_FILE, ClusterOptions.SEEDS_FILE))
-            delete(path.resolve(rest));
+        for (String rest : List.of(
+                ClusterOptions.CREDENTIALS_DIRECTORY,
+                ClusterOptions.NAME_FILE,
+                ClusterOptions.SALVAGED_NAME_FILE,
+                FOUNDING_FILE,
+                ClusterOptions.SEEDS_FILE)) delete(path.resolve(rest));
         path.toFile().delete();
     }
 

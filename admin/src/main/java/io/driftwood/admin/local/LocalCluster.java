@@ -37,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterPlan plan;
     private final ClusterDirectory home;
     private final String name;
-    private final Operator operator;
+    private volatile Operator operator;
     /** Those that should be running, so that one that dies by itself is noticed. */
     private final Set<Integer> started = ConcurrentHashMap.newKeySet();
 
@@ -55,7 +55,12 @@ public final class LocalCluster implements AutoCloseable {
         name = home.prepare(seeds());
         if (plan.tls && !isSecured())
             Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Certificates.FOR_EVER);
-        operator = Operator.connect(ClusterOptions.options(seeds(), credentials(Certificates.OPERATOR)));
+        operator = connect();
+    }
+
+    private Operator connect() {
+        return Operator.connect(
+                ClusterOptions.options(ClusterOptions.readSeeds(plan.directory), credentials(Certificates.OPERATOR)));
     }
 
     /** Starts every node, on whatever data the directory has, and returns when the cluster has settled. */
@@ -106,9 +111,30 @@ public final class LocalCluster implements AutoCloseable {
         var founding = new Founding(operator, name, START_PATIENCE, this::checkAlive);
         // Whoever took a port after it was seen to be free would otherwise pass for a node of this cluster.
         for (int number = 1; number <= size; number++) founding.checkName(address(number));
-        if (!home.isBeingFounded()) return;
-        founding.found(address(1));
-        home.founded();
+        if (home.isBeingFounded()) {
+            founding.found(address(1));
+            home.founded();
+        } else {
+            followSalvage();
+        }
+    }
+
+    /** Each node has owned to the directory's name, so one that gives another has been salvaged since. */
+    private void followSalvage() {
+        List<String> others = IntStream.rangeClosed(1, size)
+                .mapToObj(number -> operator.clusterAt(address(number)))
+                .filter(told -> !told.equals(name))
+                .toList();
+        if (others.isEmpty()
+                || others.contains(ClusterOptions.readSeeds(plan.directory).cluster())) return;
+        home.noteSalvage(others.getFirst());
+        operator.close();
+        operator = connect();
+    }
+
+    /** Notes the name that a salvage has given to the cluster in a directory. */
+    public static void noteSalvage(Path directory, String name) {
+        new ClusterDirectory(directory).noteSalvage(name);
     }
 
     /** How many nodes have left their data in a directory, or else the fewest that make a cluster. */
@@ -119,7 +145,8 @@ public final class LocalCluster implements AutoCloseable {
     /** The first port of the cluster that ran in a directory, or else the default. */
     public static int earlierPort(Path directory) {
         if (!Files.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return ClusterPlan.DEFAULT_PORT;
-        return Address.parse(ClusterOptions.readSeeds(directory).getFirst()).port();
+        return Address.parse(ClusterOptions.readSeeds(directory).addresses().getFirst())
+                .port();
     }
 
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
@@ -177,6 +204,11 @@ public final class LocalCluster implements AutoCloseable {
         return IntStream.rangeClosed(1, SEEDS).mapToObj(this::address).toList();
     }
 
+    /** The same with the cluster's present name, as programs and commands take them. */
+    public String namedSeeds() {
+        return ClusterOptions.readSeeds(plan.directory).toString();
+    }
+
     public String address(int number) {
         return plan.address(number);
     }
@@ -217,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** How a program connects to it. */
     public Options options() {
-        Options options = Options.seeds(seeds());
+        Options options = Options.seeds(namedSeeds());
         Path credentials = programCredentials();
         return credentials == null ? options : options.credentials(credentials);
     }

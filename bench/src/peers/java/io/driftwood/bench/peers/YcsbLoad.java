@@ -105,7 +105,7 @@ final class YcsbLoad {
             LocalCluster.wipe(directory);
         }));
         cluster.awaitSettled(Duration.ofMinutes(1));
-        properties.setProperty(DriftwoodBinding.SEEDS, String.join(",", cluster.seeds()));
+        properties.setProperty(DriftwoodBinding.SEEDS, cluster.namedSeeds());
     }
 
     private void insert(int rows) throws WorkloadException, InterruptedException {

@@ -116,7 +116,7 @@ public final class ProgramProtocol implements Actor {
     /**
      * @param mailbox any thread may give it a task for this loop
      * @param first null, unless this is a further loop of a program that has joined. That program's first loop must stand still meanwhile
-     * @param cluster the only one that it may join, or 0 for the one that most seeds are of
+     * @param cluster the id of the one that the client has joined before. If that is 0, {@link Seeds} looks for the one that is wanted
      */
     public ProgramProtocol(
             Loop platform,
@@ -124,6 +124,7 @@ public final class ProgramProtocol implements Actor {
             @Nullable ProgramProtocol first,
             Network network,
             List<String> seeds,
+            String wanted,
             long cluster,
             Consumer<ClusterMap> onMap,
             Consumer<CallFailure> onExpiry) {
@@ -134,7 +135,7 @@ public final class ProgramProtocol implements Actor {
         encoder = new MessageEncoder(first == null ? new Milestones() : first.encoder.seen);
 
         router = new ProgramRouter(platform, network, this::handle, this::rerouted);
-        var known = new Seeds(loop, router, seeds, cluster, this::mapCame, why -> close(why, () -> {}));
+        var known = new Seeds(loop, router, seeds, wanted, cluster != 0, this::mapCame, why -> close(why, () -> {}));
         maps = new ClusterMapCache(loop, encoder, router, known, cluster);
         var locators = new LeaderLocators(loop, maps);
         var forwarding = new ForwardingCache();
@@ -246,14 +247,12 @@ public final class ProgramProtocol implements Actor {
     /** The node has refused a connection, and not for being busy. */
     public void turnedAwayBy(String address, String reason) {
         // Once in, one node that turns us away is no worse than one that is down.
-        if (maps.seeds().hasChosen()) return;
-        admin.refusedBy(address, reason);
+        if (!maps.seeds().hasChosen()) admin.refusedBy(address, reason);
         maps.seeds().refused(address, reason);
     }
 
-    /** The address is out of reach, and its name cannot be looked up. */
-    public void unresolved(String address, String why) {
-        maps.seeds().unresolved(address, why);
+    public Seeds seeds() {
+        return maps.seeds();
     }
 
     public void askForMap(String address) {

@@ -99,7 +99,10 @@ public final class Workload implements ExternalRoots, AutoCloseable {
 
     public void launch(int leaseMs, long deadlineMs, Consumer<SimulatedProgram> connected) {
         SimulatedHost host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
-        Options options = Options.seeds(cluster.seeds()).name(host.toString()).deadline(Duration.ofMillis(deadlineMs));
+        Options options = Options.seeds(cluster.seeds())
+                .cluster(Cluster.NAME)
+                .name(host.toString())
+                .deadline(Duration.ofMillis(deadlineMs));
         if (leaseMs != DEFAULT_LEASE) options = options.lease(Duration.ofMillis(leaseMs));
         programs.add(new SimulatedProgram(
                 context, host, random.split(), options, leaseMs == LONG_LEASE_MS, onJoin.andThen(connected)));

@@ -53,6 +53,12 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public String clusterName() {
+        SimulatedLink node = otherEnd;
+        return node == null ? "" : node.owner.cluster;
+    }
+
+    @Override
     public boolean send(byte[] frame, int offset, int length) {
         boolean isQueued = queue(frame, offset, length);
         flush();

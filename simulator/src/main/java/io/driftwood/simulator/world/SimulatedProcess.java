@@ -30,6 +30,9 @@ public final class SimulatedProcess implements Loop, Network {
     /** The links that others have connected to this process, to be told when it dies. */
     final List<SimulatedLink> callers = new ArrayList<>();
 
+    /** The name that a node gives in its welcomes. */
+    String cluster = "";
+
     private final World world;
     private final SeededRandom random;
     private final SeededRandom luck;
@@ -146,6 +149,11 @@ public final class SimulatedProcess implements Loop, Network {
     @Override
     public VersionRange versions() {
         return host.versions;
+    }
+
+    @Override
+    public void offer(VersionRange versions, String name) {
+        cluster = name;
     }
 
     @Override

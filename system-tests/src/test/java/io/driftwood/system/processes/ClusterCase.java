@@ -136,7 +136,7 @@ abstract class ClusterCase {
     }
 
     Driftwood connect() {
-        return closing(Driftwood.connect(Options.seeds(cluster().seeds()).connectTimeout(PATIENCE)));
+        return closing(Driftwood.connect(Options.seeds(cluster().namedSeeds()).connectTimeout(PATIENCE)));
     }
 
     /** A process that connects and holds nothing, to be killed. */

@@ -43,8 +43,14 @@ public record BackupScenario(Testbed testbed, Recorder recorder, ClusterAccess a
     }
 
     private String take(String name) {
-        List<Object> words = new ArrayList<>(
-                List.of("backup", "--seeds", String.join(",", access.seeds()), "--to", directory.resolve(name)));
+        List<Object> words = new ArrayList<>(List.of(
+                "backup",
+                "--seeds",
+                String.join(",", access.seeds()),
+                "--cluster",
+                testbed.clusterName(),
+                "--to",
+                directory.resolve(name)));
         if (!access.operatorCredentials().isEmpty()) words.add("--credentials=" + access.operatorCredentials());
         Recorder.Entry entry = recorder.begin(LoadNames.WATCH, "online-backup", name);
         testbed.run(words.toArray());
@@ -55,7 +61,8 @@ public record BackupScenario(Testbed testbed, Recorder recorder, ClusterAccess a
     private void audit(String name, String root) {
         try (Testbed restored = testbed.startOn(directory.resolve(name), directory.resolve(name + "-restored"));
                 var reads = new Recorder(directory, name, recorder.clock())) {
-            var there = new ClusterAccess(restored.seeds(), access.operatorCredentials(), access.programCredentials());
+            var there = new ClusterAccess(
+                    restored.seeds(), restored.nameFile(), access.operatorCredentials(), access.programCredentials());
             new FixtureManager(there, reads).auditBackup(root);
         }
     }

@@ -75,7 +75,7 @@ public final class CredentialRotation {
     }
 
     private void restartUsers() {
-        poller.reconnect(ClusterAccess.with(testbed.seeds(), inUse));
+        poller.reconnect(ClusterAccess.with(testbed.seeds(), testbed.nameFile(), inUse));
         for (ProgramProcess program : testbed.programs()) {
             if (!program.reconnect(RECONNECT_S))
                 throw new IllegalStateException(program.name() + " could not go on with new credentials");
@@ -100,7 +100,9 @@ public final class CredentialRotation {
                 "a program without TLS",
                 node,
                 false,
-                () -> join(Options.seeds(node.address()).connectTimeout(KNOCK)));
+                () -> join(Options.seeds(node.address())
+                        .cluster(testbed.clusterName())
+                        .connectTimeout(KNOCK)));
     }
 
     /** It trusts both authorities, so only the others can keep it out. That it then joins shows that it was able to. */
@@ -129,8 +131,9 @@ public final class CredentialRotation {
         entry.done(listed ? 1 : 0);
     }
 
-    private static Options options(NodeProcess node, CredentialFiles trusted, String token) {
+    private Options options(NodeProcess node, CredentialFiles trusted, String token) {
         return Options.seeds(node.address())
+                .cluster(testbed.clusterName())
                 .credentials(trusted.read("program/ca.pem"), token)
                 .deadline(KNOCK)
                 .connectTimeout(KNOCK);

@@ -7,6 +7,9 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.torture.check.OutcomeCheck;
 import io.driftwood.torture.machine.CredentialFiles;
 import io.driftwood.torture.record.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,16 +19,21 @@ import java.util.function.BooleanSupplier;
 /**
  * How to reach the cluster.
  *
+ * @param nameFile has the cluster's name, which a restore changes in the middle of a round. Empty if the seeds have it, or need none
  * @param operatorCredentials a directory with the cluster's certificate and a token, or empty
  * @param programCredentials the same, for programs
  */
-public record ClusterAccess(List<String> seeds, String operatorCredentials, String programCredentials) {
+public record ClusterAccess(
+        List<String> seeds, String nameFile, String operatorCredentials, String programCredentials) {
     /** In place of a length: whatever the cluster gives. */
     public static final long DEFAULT_LEASE = 0;
 
-    public static ClusterAccess with(List<String> seeds, CredentialFiles credentialFiles) {
+    public static ClusterAccess with(List<String> seeds, String nameFile, CredentialFiles credentialFiles) {
         return new ClusterAccess(
-                seeds, credentialFiles.of(CredentialFiles.OPERATOR), credentialFiles.of(CredentialFiles.PROGRAM));
+                seeds,
+                nameFile,
+                credentialFiles.of(CredentialFiles.OPERATOR),
+                credentialFiles.of(CredentialFiles.PROGRAM));
     }
 
     public StatusPoller watch() {
@@ -61,6 +69,15 @@ public record ClusterAccess(List<String> seeds, String operatorCredentials, Stri
         Options options = Options.seeds(seeds)
                 .deadline(Duration.ofMillis(OutcomeCheck.DEADLINE_MS))
                 .connectTimeout(Duration.ofSeconds(10));
+        if (!nameFile.isEmpty()) options = options.cluster(name());
         return credentials.isEmpty() ? options : options.credentials(Path.of(credentials));
+    }
+
+    private String name() {
+        try {
+            return Files.readString(Path.of(nameFile));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

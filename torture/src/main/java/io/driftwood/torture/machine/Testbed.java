@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class Testbed implements AutoCloseable {
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<ProgramProcess> programs = new CopyOnWriteArrayList<>();
     private final ServerSocket portClaim = claimPorts();
-    private volatile String clusterName = drawClusterName();
+    private volatile String clusterName = "";
     private int nodesMade;
     private int firstSize;
     private boolean closed;
@@ -43,6 +44,7 @@ public final class Testbed implements AutoCloseable {
         this.programOptions = programOptions;
         this.mayMount = mayMount;
         logs = Os.makeDirectory(directory.resolve("logs"));
+        drawClusterName();
     }
 
     /** Holding a port on 127.0.0.1 tells other runs that it and the next are taken. */
@@ -58,8 +60,18 @@ public final class Testbed implements AutoCloseable {
         throw new IllegalStateException("no port is free from " + FIRST_PORT + " to " + LAST_PORT, last);
     }
 
-    private static String drawClusterName() {
-        return "torture-" + UUID.randomUUID();
+    private void drawClusterName() {
+        clusterName = "torture-" + UUID.randomUUID();
+        try {
+            Files.writeString(Path.of(nameFile()), clusterName);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Where programs find the cluster's present name. */
+    public String nameFile() {
+        return directory.resolve("cluster-name").toAbsolutePath().toString();
     }
 
     public String clusterName() {
@@ -120,7 +132,7 @@ public final class Testbed implements AutoCloseable {
     public void restore() {
         Path backup = directory.resolve("backup");
         Path restored = directory.resolve("restored");
-        clusterName = drawClusterName();
+        drawClusterName();
         run("restore", "--from", backup, "--to", restored, "--cluster", clusterName);
         for (NodeProcess node : nodes) node.disk().replaceWith(restored.resolve(node.name()));
         Os.delete(backup);

@@ -40,7 +40,7 @@ public final class Lease {
 
     private State state = State.OUTSIDE;
     private String name = "";
-    private String obstacle = "the cluster's directory is out of reach";
+    private @Nullable String refusal;
     private long leaseMs;
     private long nonce;
 
@@ -125,7 +125,8 @@ public final class Lease {
         if (maps.isEmpty() && maps.hasMetAnother()) return "only another cluster than its own answered at " + maps;
         if (maps.isEmpty())
             return "no cluster answered at " + maps + maps.seeds().whyNone() + "; is it running, and has it formed?";
-        return state != State.JOINED ? obstacle : "the cluster has no open shard yet";
+        if (state == State.JOINED) return "the cluster has no open shard yet";
+        return refusal != null ? refusal : "the cluster's directory is out of reach" + maps.unreached(Refs.DIRECTORY);
     }
 
     /** Says what the state calls for. */
@@ -138,7 +139,7 @@ public final class Lease {
         // U1. The last release's nodes let this client connect, though their cluster may keep to a version that it
         // lacks.
         if (state == State.JOINING && inForce < VersionRange.SPOKEN.oldest()) {
-            obstacle = VersionRange.SPOKEN.whyTooOld(inForce);
+            refusal = VersionRange.SPOKEN.whyTooOld(inForce);
             return;
         }
         switch (state) {
@@ -192,7 +193,7 @@ public final class Lease {
 
     /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */
     public void refused(JoinRefusedMessage refusal) {
-        if (refusal.nonce() == nonce) obstacle = refusal.reason();
+        if (refusal.nonce() == nonce) this.refusal = refusal.reason();
     }
 
     /** The coordinator has answered. */

@@ -11,6 +11,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.RedirectMessage;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -174,6 +175,24 @@ public final class ClusterMapCache {
     /** The map itself, and the guess at each group's leader. */
     public Routes routes() {
         return routes;
+    }
+
+    /**
+     * Those of the group's nodes that the client has no connection to, to end a sentence. A seed may well be in reach by another
+     * address than the nodes advertise, such as a container's published port, while they are not.
+     */
+    public String unreached(int group) {
+        List<String> unreached = new ArrayList<>();
+        for (int node : routes.members(group)) {
+            String address = routes.address(node);
+            if (address == null || network.link(address).isConnected()) continue;
+            String why = seeds.troubleAt(address);
+            unreached.add(why.isEmpty() ? address : address + " (" + why + ")");
+        }
+        return unreached.isEmpty()
+                ? ""
+                : ". This process has no connection to " + String.join(" or ", unreached)
+                        + ", and must be able to reach each node at the address that it advertises";
     }
 
     /** Whether no node has given a map yet. */

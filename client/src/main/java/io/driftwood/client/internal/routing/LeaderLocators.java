@@ -33,6 +33,11 @@ public final class LeaderLocators {
         return locators.add(shard, new LeaderLocator(loop, maps, this, shard, pinger));
     }
 
+    /** See {@link ClusterMapCache#unreached}. */
+    public String unreached(int shard) {
+        return maps.unreached(shard);
+    }
+
     boolean isSilent(int shard) {
         LeaderLocator locator = locators.find(shard);
         return locator != null && locator.isSilent();

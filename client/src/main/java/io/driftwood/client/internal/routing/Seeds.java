@@ -1,80 +1,91 @@
 package io.driftwood.client.internal.routing;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
+import static java.util.stream.Collectors.joining;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.ClusterMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The addresses that a client was given, and the choice of a cluster by what they answer. Addresses get reused, so one of
+ * The addresses that a client was given, and the search among them for the cluster that it means. Addresses get reused, so any of
  * them may be dead, silent, of another version or of another cluster. See journal/seeds.md.
  *
  * <ol>
  *   <li>Several are asked for their map at once.
- *   <li>The cluster that most of them give is chosen, as soon as those that have yet to answer could not draw level.
- *   <li>Those are waited for only briefly. A seed that has refused the client, or hung up, is not waited for.
- *   <li>A cluster is never chosen while most seeds are silent, or refuse, and can never have been its nodes. It may be a stray seed's.
- *   <li>A tie chooses nothing, unless one cluster lists most of the seeds, since a guess might put data in the wrong cluster.
- *   <li>The client gives up early only if no seed is left to wait for, and there is a tie, or most have refused it.
+ *   <li>A map fits if it has the id that the client has given, or if its node's welcome has the name.
+ *   <li>If the client has given neither, a map fits only if it lists every seed, and they are all on loopback.
+ *   <li>The other seeds then have a moment to answer. If two clusters fit, neither is chosen.
  * </ol>
  */
 public final class Seeds {
-    /** For seeds that could at most make a tie, and for enough of them to win. */
-    private static final long PATIENCE_FOR_A_TIE_NS = 250 * MS;
+    private static final long PATIENCE_FOR_RIVALS_NS = 250 * MS;
 
-    private static final long PATIENCE_FOR_A_WIN_NS = 1000 * MS;
+    /** For the names of hosts to be looked up, before a client that has named no cluster is told to. */
+    private static final long PATIENCE_FOR_LOOK_UPS_NS = 1000 * MS;
 
     private final ProgramLoop loop;
     private final Network network;
     private final List<String> addresses;
+    private final String wanted;
     private final BiConsumer<Link, ClusterMap> onMap;
     private final Consumer<CallFailure> giveUp;
 
-    /** The latest from each that has been asked. */
-    private final Map<String, Answer> answers = new LinkedHashMap<>();
+    // Both stand still once a cluster has been chosen.
+    private final Map<Link, Offer> offers = new LinkedHashMap<>();
+    private final Set<Link> hungUp = new HashSet<>();
 
-    /** 0 until it has been chosen. */
-    private long cluster;
+    /** By address, whether it is a seed's or not: why it last turned the client away, or could not be looked up. */
+    private final Map<String, Trouble> troubles = new HashMap<>();
 
+    private boolean hasChosen;
+    private volatile String name = "";
     private @Nullable Long firstOfferNs;
     private int turn;
 
-    private sealed interface Answer {}
+    /** @param name empty from a node of protocol 10 */
+    private record Offer(Link from, ClusterMap map, String name) {
+        String id() {
+            return Long.toString(map.cluster());
+        }
 
-    private record Awaited() implements Answer {}
+        String nameOrId() {
+            return name.isEmpty() ? id() : name;
+        }
+    }
 
-    private record Offer(Link from, ClusterMap map) implements Answer {}
-
-    private record Refusal(String reason) implements Answer {}
-
-    /** @param why empty unless its name is the trouble */
-    private record OutOfReach(String why) implements Answer {}
+    private record Trouble(String why, boolean isRefusal) {}
 
     /**
-     * @param cluster the only one that may be chosen, or 0
-     * @param onMap is given every map that comes, once a cluster has been chosen. The first is of that cluster, unless it was fixed
+     * @param wanted the name or the id of the only cluster that may be chosen, or empty
+     * @param hasChosen whether an earlier program of the client has made the choice
+     * @param onMap is given every map that comes, once a cluster has been chosen. The first is of that cluster, if it is chosen here
      */
     public Seeds(
             ProgramLoop loop,
             Network network,
             List<String> addresses,
-            long cluster,
+            String wanted,
+            boolean hasChosen,
             BiConsumer<Link, ClusterMap> onMap,
             Consumer<CallFailure> giveUp) {
         this.loop = loop;
         this.network = network;
         this.addresses = addresses.stream().distinct().toList();
-        this.cluster = cluster;
+        this.wanted = wanted;
+        this.hasChosen = hasChosen;
         this.onMap = onMap;
         this.giveUp = giveUp;
         turn = loop.random().nextInt(this.addresses.size());
@@ -88,202 +99,171 @@ public final class Seeds {
         return addresses.get(index % addresses.size());
     }
 
-    /** The one to ask for its map next. */
-    Link next() {
+    /** The one to ask next. */
+    public Link next() {
         turn = (turn + 1) % addresses.size();
-        answers.putIfAbsent(addresses.get(turn), new Awaited());
         return network.link(addresses.get(turn));
     }
 
-    /** The next that is not known to be of another cluster, for a command. Null while the choice is being made. */
-    public @Nullable Link nextForCommand() {
-        if (cluster == 0 && firstOfferNs != null) return null;
-        for (int left = addresses.size(); left > 0; left--) {
-            turn = (turn + 1) % addresses.size();
-            if (!(answers.get(addresses.get(turn)) instanceof Offer offer) || offer.map.cluster() == cluster)
-                return network.link(addresses.get(turn));
-        }
-        return null;
-    }
-
-    /** Whether a command had better wait for their maps, since the first seed that it went to might be of another cluster. */
-    public boolean mayDisagree() {
-        return cluster == 0 && addresses.size() > 1;
+    public Stream<Link> links() {
+        return addresses.stream().map(network::link);
     }
 
     public boolean hasChosen() {
-        return cluster != 0;
+        return hasChosen;
+    }
+
+    /** That of the cluster which was chosen here, or its id if its node gave none. Any thread may ask. */
+    public String name() {
+        return name;
+    }
+
+    /** The name in the latest welcome from this address, or empty. */
+    public String nameAt(String address) {
+        return network.link(address).clusterName();
+    }
+
+    /** Whether the seed may be of the cluster that is meant, but has no map to give, as before a founding or during a salvage. */
+    public boolean mayLackOurMap(Link seed) {
+        if (hasChosen || offers.containsKey(seed)) return false;
+        if (offers.values().stream()
+                .anyMatch(offer -> wanted.isEmpty() || objectionTo(offer).isEmpty())) return false;
+        return wanted.isEmpty() ? links().allMatch(Link::isLoopback) : wanted.equals(seed.clusterName());
     }
 
     /** A map has come, from a seed or from any other node. */
     public void offered(Link from, ClusterMap map) {
-        String seed = seedAt(from);
-        // Whoever embeds the client may wrap the links that it gives out, and the answer then comes on another.
-        if (seed == null && cluster == 0) seed = from.toString();
-        if (seed != null) answers.put(seed, new Offer(from, map));
-        if (cluster != 0) {
+        if (hasChosen) {
             onMap.accept(from, map);
             return;
         }
+        offers.put(from, new Offer(from, map, from.clusterName()));
         if (firstOfferNs == null) {
             firstOfferNs = loop.now();
-            loop.after(PATIENCE_FOR_A_TIE_NS, this::choose);
-            loop.after(PATIENCE_FOR_A_WIN_NS, this::choose);
+            loop.after(PATIENCE_FOR_RIVALS_NS, this::choose);
+            loop.after(PATIENCE_FOR_LOOK_UPS_NS, this::choose);
         }
         choose();
     }
 
     public void refused(String address, String reason) {
-        if (!addresses.contains(address)) return;
-        answers.put(address, new Refusal(reason));
+        troubles.put(address, new Trouble(reason, true));
         choose();
     }
 
+    /** The address is out of reach, and its name cannot be looked up. */
     public void unresolved(String address, String why) {
-        if (answers.get(address) instanceof Awaited || answers.get(address) instanceof OutOfReach)
-            answers.put(address, new OutOfReach(why));
+        troubles.put(address, new Trouble(why, false));
     }
 
     public void disconnected(Link link) {
-        String seed = cluster == 0 ? seedAt(link) : null;
-        if (seed == null) return;
-        if (answers.get(seed) instanceof Awaited) answers.put(seed, new OutOfReach(""));
+        if (!hasChosen) hungUp.add(link);
         choose();
     }
 
-    private @Nullable String seedAt(Link link) {
-        for (String address : addresses)
-            if (answers.containsKey(address) && network.link(address) == link) return address;
-        return null;
-    }
-
     private void choose() {
-        if (cluster != 0) return;
-        Map<Long, Integer> votes = new LinkedHashMap<>();
-        for (Answer answer : answers.values())
-            if (answer instanceof Offer offer) votes.merge(offer.map.cluster(), 1, Integer::sum);
-        List<Long> ranked = votes.keySet().stream()
-                .sorted((one, other) -> votes.getOrDefault(other, 0) - votes.getOrDefault(one, 0))
+        if (hasChosen) return;
+        List<Offer> fitting = offers.values().stream()
+                .filter(offer -> objectionTo(offer).isEmpty())
                 .toList();
-        int lead = votesOf(ranked, 0, votes) - votesOf(ranked, 1, votes);
-        long awaited = count(Awaited.class);
-        if (lead > 0 && !doubtAbout(ranked.get(0)).isEmpty()) return;
-        if (lead > 0 && (lead > awaited || hasWaited(lead == awaited ? PATIENCE_FOR_A_TIE_NS : PATIENCE_FOR_A_WIN_NS)))
-            adopt(ranked.get(0));
-        else if (awaited > 0 || answers.size() < addresses.size()) return;
-        else if (!ranked.isEmpty()) breakTie();
-        else if (2 * count(Refusal.class) > addresses.size()) giveUp.accept(CallFailure.badArgument(obstacles()));
-    }
-
-    /** Why that may not be the cluster that was meant, or empty. A map that lists no seed that gave it uses other names, and shows nothing. */
-    private String doubtAbout(long offered) {
-        for (String seed : addresses) {
-            if (!(answers.get(seed) instanceof Offer offer)
-                    || offer.map.cluster() != offered
-                    || !lists(offer.map, seed)) continue;
-            // A few that refuse the client may be the strays themselves.
-            boolean doMostRefuse = 2 * count(Refusal.class) > addresses.size();
-            boolean isByNumber = offer.map.nodeAt(seed) == null;
-            List<String> strangers = addresses.stream()
-                    .filter(other -> isSilent(other) || (doMostRefuse && answers.get(other) instanceof Refusal))
-                    .filter(other -> !lists(offer.map, other) && !(isByNumber && isUnresolved(other)))
-                    .filter(other -> !hasForgotten(offer.map, other))
-                    .toList();
-            int forgotten = offer.map.highestNode() - offer.map.nodes().size();
-            int untraced = Math.max(0, forgotten - offer.map.forgotten().count());
-            if (2 * (strangers.size() - untraced) > addresses.size())
-                return seed + " answers, but may be of another cluster, since that has no node at "
-                        + String.join(" or ", strangers) + ". If those are gone for good, take them out of the seeds";
+        boolean haveAllAnswered = links().allMatch(seed -> offers.containsKey(seed) || hungUp.contains(seed));
+        if (fitting.stream().map(Offer::id).distinct().count() > 1) {
+            giveUp.accept(CallFailure.badArgument("the seeds lead to more than one cluster"
+                    + (wanted.isEmpty() ? "" : " named '" + wanted + "'")
+                    + ", so name the one that you mean by its id: "
+                    + fitting.stream()
+                            .map(offer -> offer.id() + "@" + offer.from)
+                            .collect(joining(" or "))));
+        } else if (!fitting.isEmpty()) {
+            if (haveAllAnswered || hasWaited(PATIENCE_FOR_RIVALS_NS)) adopt(fitting);
+        } else if (wanted.isEmpty() && !offers.isEmpty()
+                ? hasWaited(PATIENCE_FOR_LOOK_UPS_NS)
+                : haveAllAnswered && isHopeless()) {
+            giveUp.accept(CallFailure.badArgument(obstacles()));
         }
-        return "";
     }
 
-    private boolean lists(ClusterMap map, String seed) {
-        return map.nodeAt(seed) != null || network.resolved(seed).stream().anyMatch(at -> map.nodeAt(at) != null);
-    }
-
-    private boolean hasForgotten(ClusterMap map, String seed) {
-        return map.forgotten().mayInclude(seed)
-                || network.resolved(seed).stream().anyMatch(map.forgotten()::mayInclude);
-    }
-
-    /** A container's name often goes with it. */
-    private boolean isUnresolved(String seed) {
-        return answers.get(seed) instanceof OutOfReach unreached && !unreached.why.isEmpty();
-    }
-
-    /** The seeds that are down count too, for a cluster that has nodes there. */
-    private void breakTie() {
-        Map<Long, Integer> votes = new LinkedHashMap<>();
-        for (Answer answer : answers.values()) {
-            if (!(answer instanceof Offer offer)) continue;
-            long down = addresses.stream()
-                    .filter(seed -> isSilent(seed) && lists(offer.map, seed))
-                    .count();
-            votes.put(offer.map.cluster(), votes.getOrDefault(offer.map.cluster(), (int) down) + 1);
-        }
-        votes.values().removeIf(count -> 2 * count <= addresses.size());
-        if (votes.size() == 1) adopt(votes.keySet().iterator().next());
-        else giveUp.accept(CallFailure.badArgument(tie()));
-    }
-
-    private boolean isSilent(String seed) {
-        return !(answers.get(seed) instanceof Offer || answers.get(seed) instanceof Refusal);
-    }
-
-    private static int votesOf(List<Long> ranked, int place, Map<Long, Integer> votes) {
-        return place < ranked.size() ? votes.getOrDefault(ranked.get(place), 0) : 0;
-    }
-
-    private long count(Class<? extends Answer> kind) {
-        return answers.values().stream().filter(kind::isInstance).count();
+    /** A seed that is down may be about to start. But it would hardly accept credentials that most have refused. */
+    private boolean isHopeless() {
+        long refusals = addresses.stream()
+                .filter(seed -> !offers.containsKey(network.link(seed)))
+                .map(troubles::get)
+                .filter(trouble -> trouble != null && trouble.isRefusal)
+                .count();
+        return 2 * refusals > addresses.size() || refusals + offers.size() >= addresses.size();
     }
 
     private boolean hasWaited(long patienceNs) {
         return firstOfferNs != null && loop.now() - firstOfferNs >= patienceNs;
     }
 
-    private void adopt(long chosen) {
-        cluster = chosen;
-        List<Answer> soFar = List.copyOf(answers.values());
-        for (boolean ofChosen : new boolean[] {true, false}) {
-            for (Answer answer : soFar) {
-                if (answer instanceof Offer offer && (offer.map.cluster() == chosen) == ofChosen)
-                    onMap.accept(offer.from, offer.map);
-            }
-        }
+    private void adopt(List<Offer> fitting) {
+        hasChosen = true;
+        name = fitting.stream()
+                .map(Offer::name)
+                .filter(told -> !told.isEmpty())
+                .findFirst()
+                .orElse(fitting.get(0).id());
+        for (Offer offer : fitting) onMap.accept(offer.from, offer.map);
     }
 
-    private String tie() {
-        Map<Long, String> byCluster = new LinkedHashMap<>();
-        answers.forEach((address, answer) -> {
-            if (answer instanceof Offer offer)
-                byCluster.merge(offer.map.cluster(), address, (earlier, later) -> earlier + " and " + later);
-        });
-        return "the seeds are of different clusters, and none has the most: "
-                + String.join(" against ", byCluster.values());
+    /** Why its cluster may not be chosen, or empty. */
+    private String objectionTo(Offer offer) {
+        if (wanted.isEmpty()) {
+            for (String seed : addresses) {
+                boolean isLoopback = network.link(seed).isLoopback();
+                if (isLoopback && lists(offer.map, seed)) continue;
+                return "the cluster must be named, since the seed " + seed
+                        + (isLoopback ? " is not one of its nodes" : " is not on loopback")
+                        + ". If you mean the one there, give the seeds as " + offer.nameOrId() + "@"
+                        + String.join(",", addresses) + " or set DRIFTWOOD_CLUSTER=" + offer.nameOrId();
+            }
+            return "";
+        }
+        if (wanted.equals(offer.name) || wanted.equals(offer.id())) return "";
+        if (offer.name.isEmpty())
+            return "the release there does not tell its cluster's name, so it can't be taken for '" + wanted
+                    + "'. Upgrade the nodes first, or name the cluster by its id. The one there has the id "
+                    + offer.id();
+        return "the cluster there is '" + offer.name + "' (id " + offer.id() + "), not '" + wanted + "'";
+    }
+
+    private boolean lists(ClusterMap map, String seed) {
+        if (map.nodeAt(seed) != null) return true;
+        List<String> spellings = spellings(seed).toList();
+        return map.nodes().stream().flatMap(node -> spellings(node.address())).anyMatch(spellings::contains);
+    }
+
+    private Stream<String> spellings(String address) {
+        network.expect(address);
+        return Stream.concat(Stream.of(address), network.resolved(address).stream());
     }
 
     private String obstacles() {
-        return answers.entrySet().stream()
-                .map(seed -> obstacle(seed.getKey(), seed.getValue()))
-                .filter(text -> !text.isEmpty())
-                .collect(Collectors.joining("; "));
+        Map<String, String> seedsByObstacle = new LinkedHashMap<>();
+        for (String seed : addresses) seedsByObstacle.merge(obstacleAt(seed), seed, (some, more) -> some + ", " + more);
+        seedsByObstacle.remove("");
+        return seedsByObstacle.entrySet().stream()
+                .map(each -> each.getValue() + ": " + each.getKey())
+                .collect(joining("; "));
     }
 
-    private static String obstacle(String address, Answer answer) {
-        if (answer instanceof Refusal refusal) return address + ": " + refusal.reason;
-        return answer instanceof OutOfReach unreached ? unreached.why : "";
+    private String obstacleAt(String seed) {
+        Link link = network.link(seed);
+        Offer offer = offers.get(link);
+        if (offer != null) return objectionTo(offer);
+        if (link.clusterName().isEmpty() || !link.isConnected()) return troubleAt(seed);
+        return "the node there is set up for the cluster '" + link.clusterName() + "', but gives no map";
+    }
+
+    String troubleAt(String address) {
+        Trouble trouble = troubles.get(address);
+        return trouble == null ? "" : trouble.why;
     }
 
     /** What is known of why they have given no cluster, to end a sentence that says so. It is empty if nothing is. */
     public String whyNone() {
-        if (cluster != 0) return "";
-        String known = answers.values().stream()
-                .map(answer -> answer instanceof Offer offer ? doubtAbout(offer.map.cluster()) : "")
-                .filter(doubt -> !doubt.isEmpty())
-                .findFirst()
-                .orElse(firstOfferNs != null ? tie() : obstacles());
+        String known = hasChosen ? "" : obstacles();
         return known.isEmpty() ? "" : " (" + known + ")";
     }
 

@@ -84,7 +84,7 @@ public final class AdminClient {
             open.remove(question.id);
             String who = question.address == null ? "the cluster at " + maps : question.address;
             question.caller.failed(CallFailure.refused(who + " did not answer '" + question.command + "' in time"
-                    + maps.seeds().whyNone()));
+                    + maps.seeds().whyNone() + (question.address == null ? maps.unreached(Refs.DIRECTORY) : "")));
             return;
         }
         boolean again = question.sendings++ > 0;
@@ -96,11 +96,24 @@ public final class AdminClient {
             Link coordinator = routes.toLeader(Refs.DIRECTORY);
             if (coordinator != null) send(question, coordinator);
             if (again || coordinator == null) maps.refresh();
-            boolean asksSeed = coordinator == null ? again || !maps.seeds().mayDisagree() : question.sendings > 3;
-            Link seed = asksSeed ? maps.seeds().nextForCommand() : null;
-            if (seed != null) send(question, seed);
+            if (maps.isEmpty() && again) askSeedsWithoutAMap(question);
+            else if (!maps.isEmpty() && (coordinator == null || question.sendings > 3))
+                send(question, maps.seeds().next());
         }
         loop.after(Math.min(leftNs, RESEND_NS), () -> repeat(question, deadlineNs));
+    }
+
+    /**
+     * A node that gives no map carries out no command, but its status says why. The id is negated, so that the answer can be told
+     * from those of a cluster that has been chosen.
+     */
+    private void askSeedsWithoutAMap(Question question) {
+        if (AdminCommand.of(question.command) != AdminCommand.STATUS) return;
+        var ask = new AskMessage(-question.id, 0, question.command, question.arguments);
+        maps.seeds()
+                .links()
+                .filter(maps.seeds()::mayLackOurMap)
+                .forEach(seed -> seed.send(encoder.frame(Refs.DIRECTORY, ask)));
     }
 
     /** Each repeat of a backup's read brings the whole answer again, so on a slow link they would crowd out the backup. */
@@ -131,8 +144,8 @@ public final class AdminClient {
     }
 
     public void answered(Link from, AnswerMessage answer) {
-        Question question = open.get(answer.id());
-        if (question == null) return;
+        Question question = open.get(Math.abs(answer.id()));
+        if (question == null || (answer.id() < 0 && !maps.seeds().mayLackOurMap(from))) return;
         String word = answer.ok() || !question.isStamped() ? null : wordAskedFor(question, answer);
         if (word != null) {
             send(question, from, word);

@@ -131,7 +131,8 @@ public final class ShardSessions {
             return "the call or its transaction has used up its own deadline: it had " + Math.max(0, hadNs) / MS
                     + " ms left when it asked shard " + shard + shortages.whyStalled(shard);
         String why = "shard " + shard + (isSilent ? " is out of reach" : " is too slow");
-        if (!isSilent || replacedNode == null) return why + shortages.whyStalled(shard);
+        if (!isSilent || replacedNode == null)
+            return why + shortages.whyStalled(shard) + (isSilent ? locators.unreached(shard) : "");
         return why + ", and the node at " + replacedNode
                 + " is now of another cluster. If the program's own was replaced or restored, connect anew";
     }

@@ -1,0 +1,106 @@
+package io.driftwood.system.processes;
+
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.admin.local.LocalNode;
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Scope;
+import io.driftwood.convert.ReleaseJars;
+import io.driftwood.system.Commands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Programs and commands name their cluster, also while its nodes are of the last release that told them no name. */
+class ClusterNamesTest extends ClusterCase {
+    private static final String NAMELESS_RELEASE = "d0293a16";
+
+    @Test
+    void nodesThatTellNoNameAreJoinedByTheirIdAndByNameOnceOneIsUpgraded() throws IOException {
+        Path release = ReleaseJars.build(Path.of("..").toRealPath(), NAMELESS_RELEASE, System.out::println);
+        Deployment nodes = closing(new Deployment(directory(), lowestPort()));
+        nodes.start(List.of(release.resolve("driftwood").toString(), "node"), "freight", 1, 2, 3);
+        var commands = new Commands(directory(), Map.of("DRIFTWOOD_SEEDS", nodes.seeds()));
+        String founded = commands.succeeds("init --cluster freight");
+        long id = nodes.clusterOf(1);
+        assertTrue(founded.contains(id + "@" + nodes.seeds()), founded);
+
+        var refusal = assertThrows(BadArgumentException.class, () -> Driftwood.connect("freight@" + nodes.seeds()));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("has the id " + id), refusal.getMessage());
+        commands.fails("status --cluster freight", "has the id " + id);
+        commands.succeeds("status --cluster " + id);
+        try (Driftwood byId = Driftwood.connect(id + "@127.0.0.1:1," + nodes.address(2));
+                Scope scope = byId.scope(PATIENCE)) {
+            scope.setRoot("orders", scope.allocate(Draft.of().longs(1)));
+            nodes.stop(1);
+            nodes.start("freight", 1);
+            nodes.awaitLog(1, ": leads");
+            assertNotNull(scope.getRoot("orders"));
+        }
+        try (Driftwood byName = Driftwood.connect(nodes.options().cluster("freight"));
+                Scope scope = byName.scope(PATIENCE)) {
+            assertNotNull(scope.getRoot("orders"));
+        }
+
+        // No machine has this address, so the node says which label it has, and then fails to listen.
+        nodes.stop(2);
+        var unlabelled = new ProcessBuilder(LocalNode.command());
+        unlabelled
+                .command()
+                .addAll(List.of("--cluster=freight", "--seeds=" + nodes.seeds(), "--data=" + nodes.data(2)));
+        unlabelled
+                .command()
+                .addAll(List.of(
+                        "--listen=192.0.2.1:7400", "--advertise=" + nodes.address(2), "--insecure", "--memory=256m"));
+        Process node = unlabelled
+                .redirectErrorStream(true)
+                .redirectOutput(nodes.logFile(2).toFile())
+                .start();
+        closing(node::destroyForcibly);
+        nodes.awaitLog(2, "keeps the label 'host-2'");
+    }
+
+    @Test
+    void theVariableNamesTheClusterUnlessTheProgramOrTheCommandDoes() throws IOException {
+        Deployment nodes = closing(new Deployment(directory(), lowestPort()));
+        nodes.start("freight", 1, 2, 3);
+        String seeds = "127.0.0.1:1," + nodes.address(1);
+        var right = new Commands(directory(), Map.of("DRIFTWOOD_CLUSTER", "freight"));
+        var wrong = new Commands(directory(), Map.of("DRIFTWOOD_CLUSTER", "staging"));
+        nodes.awaitLog(1, "listening on");
+        right.succeeds("status --seeds " + seeds, "has not found the cluster 'freight'");
+        String line = "Seeds for programs and commands: freight@" + nodes.seeds() + "\n";
+        wrong.succeeds("init --cluster freight --seeds " + nodes.seeds(), line);
+
+        right.succeeds("status --seeds " + seeds, line);
+        wrong.succeeds("status --seeds freight@" + seeds, line);
+        wrong.succeeds("status --cluster freight --seeds " + seeds, line);
+        wrong.fails("drain 1 --seeds " + nodes.address(1), "the cluster there is 'freight'");
+        right.fails("status --cluster staging --seeds freight@" + seeds, "two clusters are named");
+        new Commands(directory(), Map.of("DRIFTWOOD_CLUSTER", "staging", "DRIFTWOOD_SEEDS", "freight@" + seeds))
+                .fails("status", "two clusters are named");
+        new Commands(directory()).fails("get --seeds " + seeds, "DRIFTWOOD_CLUSTER=freight");
+
+        Path program = Files.writeString(directory().resolve("Join.java"), """
+                import io.driftwood.client.*;
+
+                void main(String[] seeds) {
+                    try (Driftwood heap = Driftwood.connect(seeds)) {
+                        System.out.println("joined " + heap.operator().cluster());
+                    } catch (BadArgumentException refused) {
+                        System.out.println(refused.getMessage());
+                    }
+                }
+                """);
+        right.runs(program, seeds, "joined freight");
+        wrong.runs(program, "freight@" + seeds, "joined freight");
+        wrong.runs(program, nodes.seeds(), "not 'staging'");
+    }
+}
