@@ -2,6 +2,7 @@ package io.driftwood.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.driftwood.admin.CommandException;
+import io.driftwood.bench.load.LoadSpec;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -22,7 +23,10 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int MAX_SECONDS = 900;
     private static final int PROBE_WARM_UP_S = 1;
     private static final int CONFIRMATIONS = 6;
-    private static final double BACK_OFF = 0.88;
+
+    /** After each full run that fails, the rate falls by this much more than it did before. */
+    private static final double BACK_OFF = 0.04;
+
     private static final double FIRST_RATE_PER_NODE = 1500;
     private static final double UNLOADED_RATE_PER_NODE = 50;
 
@@ -43,6 +47,12 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "S",
             description = "Seconds for each step of the search. Default: ${DEFAULT-VALUE}.")
     private int probeS = 4;
+
+    @Option(
+            names = "--probes",
+            paramLabel = "N",
+            description = "How many probes the search makes near the limit. Default: ${DEFAULT-VALUE}.")
+    private int probes = 24;
 
     @Option(names = "--search-from", paramLabel = "R", description = "The first rate that the search tries.")
     private double searchFrom;
@@ -123,6 +133,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
                 "rates and times can't be negative");
+        require(probes > 0, "--probes must be positive");
         require(limitMs > 0 && ramp.stream().allMatch(step -> step > 0), "--ramp and --p99-limit must be positive");
         require(!join || !options.startsCluster(), "--join needs --seeds");
         require(options.remotePlanners == 0 || !options.startsCluster(), "--remote-planners needs --seeds");
@@ -144,6 +155,7 @@ public final class BenchCommand implements Callable<Integer> {
             if (ScenarioStep.isOne(text)) take(job, i + 1, ScenarioStep.parse(text));
             else take(job, i + 1, BenchStep.parse(text));
         }
+        OptionalDouble searched = OptionalDouble.empty();
         if (!ramp.isEmpty()) {
             double passed = climb(job);
             fullRun(job, killer, rate > 0 ? rate : passed, false);
@@ -151,20 +163,25 @@ public final class BenchCommand implements Callable<Integer> {
             fullRun(job, killer, rate, false);
         } else {
             double found = search(job);
-            for (int left = CONFIRMATIONS - 1; !fullRun(job, killer, found, left > 0) && left > 0; left--)
-                found *= BACK_OFF;
+            searched = OptionalDouble.of(found);
+            for (int run = 1; !fullRun(job, killer, found, run < CONFIRMATIONS) && run < CONFIRMATIONS; run++)
+                found *= 1 - run * BACK_OFF;
         }
         Trial last = trials.removeLast();
-        return new BenchReport(job.workload(), nodes, options, limitMs, trials, last, job.finish());
+        return new BenchReport(job.workload(), nodes, options, limitMs, searched, trials, last, job.finish());
     }
 
     /** Its figures are written at once, so that a later failure does not lose them. */
     private void take(Job job, int number, BenchStep step) throws InterruptedException {
-        job.recover();
-        out.printf("Step %d, at %s: %s.%n%s%n", number, Instant.now(), step.text(), SecondStats.heading());
-        Trial trial = job.trial(step, stats -> {
-            out.println(stats.line());
-            return step.goesOnAfter(stats);
+        job.stage().recover();
+        out.printf("Step %d, at %s: %s.%n", number, Instant.now(), step.text());
+        Trial trial = job.run(step, stage -> {
+            LoadSpec task = step.searches() ? search(stage, step.task(), job.nodes()) : step.task();
+            out.println(SecondStats.heading());
+            return stage.trial(task, stats -> {
+                out.println(stats.line());
+                return step.goesOnAfter(stats);
+            });
         });
         out.printf("Step %d: %s%n", number, trial.line());
         out.println(new TailFigures(trial.planners()).table());
@@ -178,7 +195,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void take(Job job, int number, ScenarioStep step) throws InterruptedException {
-        job.recover();
+        job.stage().recover();
         ObjectNode figures = job.run(step);
         out.printf("Step %d: %s%n", number, figures);
         TrialFigures.save(besideJson("-step-" + number + ".json"), figures.toPrettyString() + "\n");
@@ -202,26 +219,46 @@ public final class BenchCommand implements Callable<Integer> {
         double first = Math.max(unloaded, searchFrom > 0 ? searchFrom : FIRST_RATE_PER_NODE * job.nodes());
         out.printf("Warming up for %d s, then searching for the highest rate with p99 <= %.0f ms.%n", warmUpS, limitMs);
         job.trial(first, warmUpS, _ -> false);
-        OptionalDouble found = RateSearch.highest(first, unloaded, next -> probe(job, next));
+        OptionalDouble found = RateSearch.typical(first, unloaded, probes, next -> probe(job, next));
         if (found.isPresent()) return found.getAsDouble();
         limitMs = Math.max(limitMs, 2 * trials.getLast().p99Ms());
         out.printf("MISS: no rate meets 10 ms. Searching again with twice the unloaded p99: %.1f ms.%n", limitMs);
-        return RateSearch.highest(first, unloaded, next -> probe(job, next)).orElse(unloaded);
+        return RateSearch.typical(first, unloaded, probes, next -> probe(job, next))
+                .orElse(unloaded);
+    }
+
+    /** Returns a step's work at the rate that a search finds for it, or else at a nearly idle one. */
+    private LoadSpec search(Job.Stage stage, LoadSpec task, int nodes) throws InterruptedException {
+        double unloaded = Math.min(task.ratePerS(), UNLOADED_RATE_PER_NODE * nodes);
+        stage.trial(task, _ -> false);
+        OptionalDouble found =
+                RateSearch.typical(task.ratePerS(), unloaded, probes, next -> passes(probe(stage, task, next)));
+        if (found.isEmpty()) out.printf("MISS: no rate meets %.0f ms.%n", limitMs);
+        stage.recover();
+        return task.at(found.orElse(unloaded), task.warmUpS());
     }
 
     private boolean probe(Job job, double probeRate) throws InterruptedException {
-        job.recover();
-        Trial trial = job.trial(
-                probeRate, PROBE_WARM_UP_S, stats -> stats.second() < PROBE_WARM_UP_S + probeS && !isSwamped(stats));
-        trials.add(trial);
-        boolean passed = trial.strains(limitMs).isEmpty();
-        out.println((passed ? "  pass " : "  fail ") + trial.line());
-        return passed;
+        trials.add(probe(job.stage(), LoadSpec.replans(probeRate, PROBE_WARM_UP_S), probeRate));
+        return passes(trials.getLast());
+    }
+
+    private Trial probe(Job.Stage stage, LoadSpec task, double probeRate) throws InterruptedException {
+        stage.recover();
+        Trial trial = stage.trial(
+                task.at(probeRate, PROBE_WARM_UP_S),
+                stats -> stats.second() < PROBE_WARM_UP_S + probeS && !isSwamped(stats));
+        out.println((passes(trial) ? "  pass " : "  fail ") + trial.line());
+        return trial;
+    }
+
+    private boolean passes(Trial probe) {
+        return probe.strains(limitMs).isEmpty();
     }
 
     /** @param mayGiveUp whether to stop as soon as it is plain that a lower rate will have to be tried */
     private boolean fullRun(Job job, NodeKiller killer, double runRate, boolean mayGiveUp) throws InterruptedException {
-        job.recover();
+        job.stage().recover();
         out.printf("Running at %,.0f replans/s.%n%s%n", runRate, SecondStats.heading());
         Trial trial = job.trial(runRate, warmUpS, stats -> {
             out.println(stats.line());

@@ -7,12 +7,14 @@ import io.driftwood.freight.FreightWorkload;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 
 /**
  * A benchmark's result. bench/README.md says what each figure means.
  *
  * @param limitMs the limit on p99 that the search worked to. Only 10 ms qualifies.
+ * @param searchedPerS what the search found, if there was one
  * @param earlier the trials that led up to this one
  */
 record BenchReport(
@@ -20,6 +22,7 @@ record BenchReport(
         int nodes,
         JobOptions options,
         double limitMs,
+        OptionalDouble searchedPerS,
         List<Trial> earlier,
         Trial trial,
         AuditResult result) {
@@ -60,6 +63,7 @@ record BenchReport(
                 .put("chain", options.chain)
                 .put("chain_shape", options.chainShape.name())
                 .set("workload", TrialFigures.MAPPER.valueToTree(workload));
+        searchedPerS.ifPresent(rate -> json.put("search_per_s", Math.round(rate)));
         var search = json.putArray("search");
         for (Trial probe : earlier) {
             search.addObject()
@@ -98,6 +102,7 @@ record BenchReport(
                             .map(key -> key + "=" + json.get(key))
                             .toList()));
         }
+        searchedPerS.ifPresent(rate -> out.println("search_per_s=" + Math.round(rate)));
         List<String> shortfalls = shortfalls(Trial.P99_LIMIT_MS);
         if (!shortfalls.isEmpty()) out.println("It does not qualify: " + String.join("; ", shortfalls) + ".");
         if (limitMs != Trial.P99_LIMIT_MS) out.printf("RELAXED: the limit on p99 was %.1f ms, not 10.%n", limitMs);

@@ -8,9 +8,18 @@ import io.driftwood.bench.load.LoadSpec;
  *
  * @param cycles it ends once it has spanned so many, if that is before its seconds are up
  * @param hurry whether each cycle is asked for as soon as the last has ended
+ * @param searches whether its rate is only where a search begins
  * @param orders for bookings, or 0 for as many as the main run has
  */
-record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean hurry, int vessels, long orders) {
+record BenchStep(
+        String text,
+        LoadSpec task,
+        int seconds,
+        long cycles,
+        boolean hurry,
+        boolean searches,
+        int vessels,
+        long orders) {
     /** The audit reads them in one transaction. */
     private static final int MAX_VESSELS = 4000;
 
@@ -23,6 +32,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         int seconds = 20;
         long cycles = Long.MAX_VALUE;
         boolean hurry = false;
+        boolean searches = false;
         boolean blocks = false;
         int vessels = 200;
         long orders = 0;
@@ -41,6 +51,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
                 case "vessels" -> vessels = number(parts);
                 case "orders" -> orders = number(parts);
                 case "blocking" -> blocks = true;
+                case "search" -> searches = true;
                 case "hurry" -> hurry = true;
                 default -> throw new CommandException("a step can't have '" + word + "': see bench/README.md");
             }
@@ -48,11 +59,19 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         if (rate == 0) throw new CommandException("the step '" + text + "' needs a rate, as in rate=50000");
         if (vessels < 2 || vessels > MAX_VESSELS)
             throw new CommandException("a step can have from 2 to " + MAX_VESSELS + " vessels");
+        if (searches && surgeRate > 0) throw new CommandException("a step can't both search and surge");
         var surge = surgeRate == 0
                 ? LoadSpec.Surge.NONE
                 : new LoadSpec.Surge(surgeRate, warmUpS + seconds / 3, warmUpS + 2 * seconds / 3);
         return new BenchStep(
-                text, new LoadSpec(kind, rate, warmUpS, surge, blocks), seconds, cycles, hurry, vessels, orders);
+                text,
+                new LoadSpec(kind, rate, warmUpS, surge, blocks),
+                seconds,
+                cycles,
+                hurry,
+                searches,
+                vessels,
+                orders);
     }
 
     static int number(String[] parts) {

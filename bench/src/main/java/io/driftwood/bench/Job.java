@@ -59,6 +59,29 @@ final class Job implements LoadDriver.Observer {
         T run(Job job, NodeKiller killer) throws InterruptedException;
     }
 
+    /** What to do on a step's data. */
+    interface Trials<T> {
+        T run(Stage stage) throws InterruptedException;
+    }
+
+    /** The heap while so many objects are live. */
+    final class Stage {
+        private final long liveObjects;
+
+        private Stage(long liveObjects) {
+            this.liveObjects = liveObjects;
+        }
+
+        Trial trial(LoadSpec task, Predicate<SecondStats> goOn) throws InterruptedException {
+            return Job.this.trial(task, liveObjects, goOn);
+        }
+
+        /** Lets the collector catch up after an overload, so that one trial is not blamed for another's garbage. */
+        void recover() throws InterruptedException {
+            collectUntil(stored -> stored <= Trial.MAX_STORED_OVER_LIVE * liveObjects);
+        }
+    }
+
     private Job(
             JobOptions options,
             PrintWriter out,
@@ -166,15 +189,21 @@ final class Job implements LoadDriver.Observer {
         return trial(LoadSpec.replans(rate, warmUpS), live, goOn);
     }
 
-    Trial trial(BenchStep step, Predicate<SecondStats> goOn) throws InterruptedException {
+    /** The main run's orders, with nothing beside them. */
+    Stage stage() {
+        return new Stage(live);
+    }
+
+    /** Sets up what the step needs, runs its trials, and checks and removes what it set up. */
+    <T> T run(BenchStep step, Trials<T> trials) throws InterruptedException {
         monitor.hurry(step.hurry());
-        Trial trial = switch (step.task().kind()) {
-            case SHELL_GAME -> play(step.task(), goOn);
-            case BOOKINGS -> book(step, goOn);
-            default -> trial(step.task(), live, goOn);
+        T result = switch (step.task().kind()) {
+            case SHELL_GAME -> play(trials);
+            case BOOKINGS -> book(step, trials);
+            default -> trials.run(stage());
         };
         monitor.hurry(false);
-        return trial;
+        return result;
     }
 
     ObjectNode run(ScenarioStep step) throws InterruptedException {
@@ -186,23 +215,23 @@ final class Job implements LoadDriver.Observer {
         return Driftwood.connect(PlannerProcesses.connection(seeds, credentials).name("builder"));
     }
 
-    private Trial book(BenchStep step, Predicate<SecondStats> goOn) throws InterruptedException {
+    private <T> T book(BenchStep step, Trials<T> trials) throws InterruptedException {
         String root = options.name + "/bookings";
         long orders = step.orders() > 0 ? step.orders() : workload().orders();
         try (Driftwood builder = connectBuilder()) {
             BookingLoad.create(builder, root, options.seed, orders, step.vessels());
             driver.joinBookings(root);
-            Trial trial = trial(step.task(), live + orders * FreightWorkload.OBJECTS_PER_ORDER, goOn);
+            T result = trials.run(new Stage(live + orders * FreightWorkload.OBJECTS_PER_ORDER));
             try (BookingLoad auditor = new BookingLoad(builder, root, Share.ALL, 0)) {
                 out.println(driver.leaveBookings(auditor));
             }
-            return trial;
+            return result;
         } finally {
             removeRoot(root);
         }
     }
 
-    private Trial play(LoadSpec task, Predicate<SecondStats> goOn) throws InterruptedException {
+    private <T> T play(Trials<T> trials) throws InterruptedException {
         String root = options.name + "/shell-game";
         try {
             Census laid;
@@ -210,11 +239,11 @@ final class Job implements LoadDriver.Observer {
                 laid = ShellGameLoad.lay(builder, root);
             }
             driver.joinGame(root);
-            Trial trial = trial(task, live + laid.objects(), goOn);
+            T result = trials.run(new Stage(live + laid.objects()));
             Census found = driver.leaveGame(laid);
             if (found.equals(laid)) out.printf("All %,d peas are there, once each, and whole.%n", laid.peas());
             else trouble("the peas that were found are not those that were laid: " + found + " against " + laid);
-            return trial;
+            return result;
         } finally {
             removeRoot(root);
         }
@@ -245,11 +274,6 @@ final class Job implements LoadDriver.Observer {
             return false;
         });
         return new Trial(task.ratePerS(), warmUpS, totals, ended.getFirst(), live, book.hubShard(), timeline, calm);
-    }
-
-    /** Lets the collector catch up after an overload, so that one trial is not blamed for another's garbage. */
-    void recover() throws InterruptedException {
-        collectUntil(stored -> stored <= Trial.MAX_STORED_OVER_LIVE * live);
     }
 
     /** Audits the book, sends the planners away, and waits for the heap to hold just what is reachable. */

@@ -27,6 +27,11 @@ public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge, boo
         return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS, Surge.NONE, false);
     }
 
+    /** The same work at another rate, with no surge. */
+    public LoadSpec at(double otherRatePerS, int otherWarmUpS) {
+        return new LoadSpec(kind, otherRatePerS, otherWarmUpS, Surge.NONE, blocks);
+    }
+
     public LoadSpec blocking() {
         return new LoadSpec(kind, ratePerS, warmUpS, surge, true);
     }
