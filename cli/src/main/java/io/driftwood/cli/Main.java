@@ -5,6 +5,7 @@ import io.driftwood.admin.Units;
 import io.driftwood.bench.BenchCommand;
 import io.driftwood.bench.CallsCommand;
 import io.driftwood.bench.DemoCommand;
+import io.driftwood.bench.PlanningCommand;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Option;
             DemoCommand.class,
             BenchCommand.class,
             CallsCommand.class,
+            PlanningCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             InitCommand.class,

@@ -271,6 +271,7 @@ class ArchitectureTest {
                         "io.driftwood.freight..",
                         "io.driftwood.bench.load..",
                         "io.driftwood.bench.audit..",
+                        "io.driftwood.bench.planning..",
                         "io.driftwood.torture..")
                 .should()
                 .dependOnClassesThat()

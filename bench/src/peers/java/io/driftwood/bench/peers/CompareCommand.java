@@ -12,12 +12,16 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Machines drift, so the systems take turns, on the same cores. */
 @Command(
@@ -26,7 +30,7 @@ import picocli.CommandLine.Parameters;
         abbreviateSynopsis = true,
         description = "Finds the highest rate of replans on Driftwood and on its peers. See bench/README.md.")
 public final class CompareCommand implements Callable<Integer> {
-    private static final String DRIFTWOOD = "driftwood";
+    static final String DRIFTWOOD = "driftwood";
 
     @Option(
             names = "--peers",
@@ -38,6 +42,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Option(names = "--peers-only", description = "Leaves out Driftwood.")
     private boolean peersOnly;
+
+    @Option(names = "--planning", description = "Compares `planning` in place of `bench --plain`.")
+    private boolean planning;
 
     @Option(names = "--runs", paramLabel = "N", description = "Of each system. Default: ${DEFAULT-VALUE}.")
     private int runs = 3;
@@ -69,8 +76,11 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Shows this help.")
     boolean help;
 
-    @Parameters(paramLabel = "OPTION", description = "After --: more options for `bench --plain`, such as --blocking.")
+    @Parameters(paramLabel = "OPTION", description = "After --: more options for `bench --plain` or for `planning`.")
     private List<String> benchOptions = new ArrayList<>();
+
+    @Spec
+    private @Nullable CommandSpec spec;
 
     private final PrintWriter out = new PrintWriter(System.out, true, Charset.defaultCharset());
     private final Map<String, List<Throughput>> results = new LinkedHashMap<>();
@@ -101,12 +111,29 @@ public final class CompareCommand implements Callable<Integer> {
                 .distinct()
                 .map(RedisStore::version)
                 .forEach(out::println);
+        if (planning) comparePlanning();
+        else compareReplans();
+        return 0;
+    }
+
+    private void comparePlanning() throws IOException, InterruptedException {
+        var given = Objects.requireNonNull(spec).commandLine().getParseResult();
+        if (given.hasMatchedOption("--zipf") || given.hasMatchedOption("--orders-per-node"))
+            throw new CommandException("with --planning, give --zipf and --orders after --");
+        var comparison = new PlanningComparison(out, peers, nodeCores, plannerCores, benchOptions);
+        for (int run = 1; run <= runs; run++) {
+            if (!peersOnly) comparison.runDriftwood(begin(DRIFTWOOD, run));
+            for (Peer peer : peers) comparison.runPeer(peer, begin(peer.toString(), run));
+        }
+        comparison.summarize();
+    }
+
+    private void compareReplans() throws IOException, InterruptedException {
         for (int run = 1; run <= runs; run++) {
             if (!peersOnly) note(DRIFTWOOD, run, runDriftwood(begin(DRIFTWOOD, run)));
             for (Peer peer : peers) note(peer.toString(), run, runPeer(peer, begin(peer.toString(), run)));
         }
         summarize();
-        return 0;
     }
 
     private Path begin(String system, int run) throws IOException {
@@ -179,10 +206,13 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private static double median(List<Throughput> runs, ToDoubleFunction<Throughput> figure) {
-        double[] sorted = runs.stream()
-                .mapToDouble(run -> run.qualifies() ? figure.applyAsDouble(run) : 0)
-                .sorted()
-                .toArray();
-        return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        return median(runs.stream()
+                .map(run -> run.qualifies() ? figure.applyAsDouble(run) : 0)
+                .toList());
+    }
+
+    static double median(List<Double> all) {
+        List<Double> sorted = all.stream().sorted().toList();
+        return (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2;
     }
 }

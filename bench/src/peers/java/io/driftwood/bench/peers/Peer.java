@@ -37,12 +37,15 @@ enum Peer {
         };
     }
 
+    boolean syncs() {
+        return this == REDIS_SYNCED || this == VALKEY_SYNCED;
+    }
+
     /** Starts its servers. */
     KeyValueStore start(PeerServers servers) throws IOException, InterruptedException {
         return switch (this) {
-            case REDIS, VALKEY -> new RedisStore(servers, program().orElseThrow(), false);
-            case REDIS_SYNCED, VALKEY_SYNCED ->
-                new RedisStore(servers, program().orElseThrow(), true);
+            case REDIS, VALKEY, REDIS_SYNCED, VALKEY_SYNCED ->
+                new RedisStore(servers, program().orElseThrow(), syncs());
             case HAZELCAST -> new HazelcastStore(servers);
             case IGNITE -> new IgniteStore(servers);
         };

@@ -2,6 +2,7 @@ package io.driftwood.bench.peers;
 
 import io.driftwood.bench.CoreSet;
 import io.driftwood.bench.RateSearch;
+import io.driftwood.bench.load.ProcessTime;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -63,7 +64,7 @@ final class PeerLoad {
         System.exit(0);
     }
 
-    private static void fail(Throwable thrown) {
+    static void fail(Throwable thrown) {
         thrown.printStackTrace();
         System.exit(1);
     }
@@ -78,13 +79,13 @@ final class PeerLoad {
         wins.reset();
         long startNs = System.nanoTime();
         double serverCpuS = -servers.cpuSeconds();
-        double clientCpuS = -PeerServers.cpuSeconds(ProcessHandle.current());
+        double clientCpuS = -ProcessTime.cpuS(ProcessHandle.current());
         Thread.sleep(time);
         Histogram took = latenciesNs.getIntervalHistogram();
         long won = wins.sum();
         double elapsedS = (System.nanoTime() - startNs) / 1e9;
         serverCpuS += servers.cpuSeconds();
-        clientCpuS += PeerServers.cpuSeconds(ProcessHandle.current());
+        clientCpuS += ProcessTime.cpuS(ProcessHandle.current());
 
         running = false;
         stopped.acquire(callers);

@@ -2,12 +2,12 @@ package io.driftwood.bench.peers;
 
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.CoreSet;
+import io.driftwood.bench.load.ProcessTime;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -118,12 +118,8 @@ final class PeerServers {
 
     double cpuSeconds() {
         return processes.stream()
-                .mapToDouble(process -> cpuSeconds(process.toHandle()))
+                .mapToDouble(process -> ProcessTime.cpuS(process.toHandle()))
                 .sum();
-    }
-
-    static double cpuSeconds(ProcessHandle process) {
-        return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
     }
 
     /** One server in a JVM. The arguments are the peer, the node and the directory. It ends when its input does. */

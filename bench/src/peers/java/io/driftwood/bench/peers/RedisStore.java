@@ -25,11 +25,19 @@ final class RedisStore implements KeyValueStore {
             end
             return won""";
 
-    private static final int SERVERS = 2 * PARTITIONS;
-
-    /** @param synced whether each server syncs its log before it answers. Otherwise nothing is written to a disk */
     RedisStore(PeerServers servers, String program, boolean synced) throws IOException, InterruptedException {
-        for (int server = 0; server < SERVERS; server++) {
+        start(servers, program, synced, PARTITIONS);
+    }
+
+    /**
+     * Starts so many primaries, and a replica for each on the ports after theirs.
+     *
+     * @param synced whether each server syncs its log before it answers. Otherwise nothing is written to a disk
+     */
+    static void start(PeerServers servers, String program, boolean synced, int primaries)
+            throws IOException, InterruptedException {
+        int count = 2 * primaries;
+        for (int server = 0; server < count; server++) {
             // This fails if the port is taken, where going on would write to somebody else's server.
             new ServerSocket(FIRST_PORT + server, 1, InetAddress.getLoopbackAddress()).close();
             Path data = Files.createTempDirectory(servers.directory, "data-");
@@ -40,16 +48,16 @@ final class RedisStore implements KeyValueStore {
             command.addAll(List.of("--disable-thp", "no"));
             if (synced) command.addAll(List.of("--appendonly", "yes", "--appendfsync", "always"));
             if (synced) command.addAll(List.of("--auto-aof-rewrite-percentage", "0"));
-            if (server >= PARTITIONS)
-                command.addAll(List.of("--replicaof", HOST, "" + (FIRST_PORT + server - PARTITIONS)));
-            ProcessBuilder process = servers.pinned(server, SERVERS, command);
+            if (server >= primaries)
+                command.addAll(List.of("--replicaof", HOST, "" + (FIRST_PORT + server - primaries)));
+            ProcessBuilder process = servers.pinned(server, count, command);
             // Nothing forks once the data is in, so huge pages are safe. The name depends on how jemalloc was built.
             for (String name : List.of("MALLOC_CONF", "JE_MALLOC_CONF"))
                 process.environment().put(name, "thp:always");
             servers.start(process);
             servers.deleteAtEnd(data);
         }
-        for (int replica = PARTITIONS; replica < SERVERS; replica++) awaitReplica(FIRST_PORT + replica);
+        for (int replica = primaries; replica < count; replica++) awaitReplica(FIRST_PORT + replica);
     }
 
     /** Throws if it is not installed. */

@@ -87,7 +87,7 @@ public final class YcsbCommand implements Callable<Integer> {
         out.printf("%nMedians, in operations a second:%n");
         rates.forEach((system, byMix) -> {
             out.printf("%-9s", system);
-            byMix.forEach((mix, all) -> out.printf("  %s=%.0f", mix, median(all)));
+            byMix.forEach((mix, all) -> out.printf("  %s=%.0f", mix, CompareCommand.median(all)));
             out.println();
         });
         return 0;
@@ -115,10 +115,5 @@ public final class YcsbCommand implements Callable<Integer> {
             }
         }
         CompareCommand.awaitSuccess(load, log);
-    }
-
-    private static double median(List<Double> all) {
-        List<Double> sorted = all.stream().sorted().toList();
-        return (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2;
     }
 }
