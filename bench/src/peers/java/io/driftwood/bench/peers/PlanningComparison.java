@@ -36,7 +36,7 @@ final class PlanningComparison {
         try {
             new CommandLine(options).parseArgs(wordsIn(Path.of("")).toArray(String[]::new));
         } catch (CommandLine.ParameterException e) {
-            throw new CommandException(e.getMessage());
+            throw new CommandException(String.valueOf(e.getMessage()));
         }
         options.check();
         if (options.delayMs > 0) throw new CommandException("the peers' traffic can't be delayed");
