@@ -45,4 +45,11 @@ Three runs on a quiet EPYC, with four nodes on eight cores ([planning.csv](../re
 | choosing, 256 callers | 731, 722, 728 | 207 to 221 | 900 to 1,010 |
 | 1,000 a second beside the optimiser, which committed 0 of 6 | | | 485 to 489, against 6.2 to 7.4 alone |
 
-Valkey ran in turn with these, but a filter on the output threw its lines away. So its only recorded figures are from the busy Xeon.
+Valkey ran in turn with these, but a filter on the output threw its lines away. So its only recorded figures are from four cores of the busy Xeon, in one run in turn with three nodes:
+
+| commits a second, at the better of 256 and 1,024 callers | Driftwood | Valkey, synced | Valkey, no disk |
+|---|--:|--:|--:|
+| indexed | 2,566 | 8,970 | 12,060 |
+| choosing | 186 | 7,693 | 12,942 |
+
+Those cores favour Valkey, which can use only one for its primary however many there are.
