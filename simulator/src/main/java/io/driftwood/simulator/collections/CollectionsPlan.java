@@ -48,7 +48,7 @@ record CollectionsPlan(
     }
 
     private static CollectionsPlan rebuild(SeededRandom random) {
-        MapPlan small = new MapPlan("small", random.chance(50), true, 8, 8, true, false);
+        MapPlan small = new MapPlan("small", random.chance(50), true, 8, 8, random.chance(70), false);
         return new CollectionsPlan(
                 3, 1, 20 * MS, 1000, 0, 0, 50, List.of(small), 1, List.of(1, 0, 0), MapGame.Play.rebuildWeights(), 0);
     }

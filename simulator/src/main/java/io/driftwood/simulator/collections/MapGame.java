@@ -88,12 +88,13 @@ final class MapGame<V extends Record> implements Game {
     @Override
     public void open(Turn turn) {
         if (opened.isEmpty() || turn.suspects.remove(opened.getLast().deletedCell()))
-            opened.add(OpenMap.open(turn, plan, form, turn.audits ? auditsIndexes(turn) : plan.startsBare() ? 0 : 1));
+            opened.add(OpenMap.open(turn, plan, form, indexesToOpen(turn)));
     }
 
     /** The last reading builds both, to check them, unless the heap has turned out to be full. */
-    private static int auditsIndexes(Turn turn) {
-        return turn.books.isHeapFull ? 0 : 2;
+    private int indexesToOpen(Turn turn) {
+        if (turn.audits) return turn.books.isHeapFull ? 0 : 2;
+        return plan.replacesIndex() ? 2 : plan.startsBare() ? 0 : 1;
     }
 
     private OpenMap<V> use(Turn turn) {
@@ -153,13 +154,20 @@ final class MapGame<V extends Record> implements Game {
                 if (turn.random.chance(50)) scans.byPort(turn.random.below(MapPlan.PORTS));
                 else scans.byDay(turn.random.below(MapPlan.DAYS));
             }
-            case BUILD_OR_DROP -> {
-                String index = plan.startsBare() && turn.random.chance(50) ? "port" : "day";
-                if (turn.ask(() -> open.map().dropIndex(index))) turn.books.world.count("collections: indexes dropped");
-            }
+            case BUILD_OR_DROP -> dropOrMakeLegacy(turn, open);
             case PUT_UNAWARE -> throw new AssertionError("it uses no name, and so has been played above");
             case DELETE -> delete(turn, open);
         }
+    }
+
+    private void dropOrMakeLegacy(Turn turn, OpenMap<V> open) {
+        if (plan.replacesIndex()) {
+            if (turn.ask(() -> turn.scope.raw().transact(open::makeLegacy)))
+                turn.books.world.count("collections: legacy indexes left to be replaced");
+            return;
+        }
+        String index = plan.startsBare() && turn.random.chance(50) ? "port" : "day";
+        if (turn.ask(() -> open.map().dropIndex(index))) turn.books.world.count("collections: indexes dropped");
     }
 
     /** As a program that has never heard of the indexes. */
@@ -175,7 +183,8 @@ final class MapGame<V extends Record> implements Game {
     /** Deleting is made rarer still, so that a map has the time to grow. */
     private boolean applies(Play play, SeededRandom random) {
         return switch (play) {
-            case SEARCH, BUILD_OR_DROP, PUT_UNAWARE -> plan.days() > 0;
+            case SEARCH, BUILD_OR_DROP -> plan.days() > 0;
+            case PUT_UNAWARE -> plan.days() > 0 && !plan.replacesIndex();
             case DELETE -> plan.isByName() && random.chance(50);
             default -> true;
         };
@@ -221,7 +230,8 @@ final class MapGame<V extends Record> implements Game {
         MapScans<V> scans = new MapScans<>(turn, use(turn));
         scans.all();
         scans.size();
-        if (plan.days() == 0) return;
+        // In a full heap it has declared no index, and so can't search a legacy one.
+        if (plan.days() == 0 || (plan.replacesIndex() && turn.books.isHeapFull)) return;
         for (int port = 0; port < MapPlan.PORTS; port++) scans.byPort(port);
         for (int day = 0; day < MapPlan.DAYS; day++) scans.byDay(day);
     }

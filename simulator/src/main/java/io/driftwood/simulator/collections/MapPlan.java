@@ -29,6 +29,11 @@ record MapPlan(
                 random.chance(40));
     }
 
+    /** Whether every program declares both indexes, and the second is never dropped, but made a legacy index and so replaced. */
+    boolean replacesIndex() {
+        return days > 2 && !startsBare && !isByName;
+    }
+
     static long portOf(long stamp) {
         return stamp % PORTS;
     }

@@ -70,7 +70,7 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
         search(open.byDay(), day, stamp -> open.plan().daysOf(stamp).contains(day));
     }
 
-    /** Programs build and drop indexes all the time. If one answers at all, it must be right. */
+    /** Programs build and drop indexes all the time. If one answers at all, it must be right. One that is only replaced must answer. */
     private void search(Index<V, Long> index, long key, LongPredicate matches) {
         try {
             record(
@@ -82,7 +82,8 @@ record MapScans<V extends Record>(Turn turn, OpenMap<V> open) {
         } catch (DeclarationException notThere) {
             boolean mayBeMissing = turn.audits
                     ? turn.books.isHeapFull
-                    : index == open.byDay() || open.plan().startsBare();
+                    : (index == open.byDay() && !open.plan().replacesIndex())
+                            || open.plan().startsBare();
             if (!mayBeMissing || !String.valueOf(notThere.getMessage()).contains("dropped")) throw notThere;
         }
     }

@@ -1,11 +1,15 @@
 package io.driftwood.simulator.collections;
 
+import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.simulator.collections.Versions.Form;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A map as one program has opened it, and its cells in the model.
@@ -34,16 +38,29 @@ record OpenMap<V extends Record>(
         OpenMap<V> named = new OpenMap<>(plan, form, map, byPort, byDay, cells);
         if (plan.isByName()) return named;
         try (map) {
-            return named.byRef(schema);
+            return named.byRef(schema, indexes);
         }
     }
 
     /** The same map, opened again, so that its calls go on even if its root is removed. */
-    OpenMap<V> byRef(Schema schema) {
+    @SafeVarargs
+    final OpenMap<V> byRef(Schema schema, Index<V, ?>... indexes) {
         HeapMap<Long, V> again = plan.isSorted()
-                ? HeapSortedMap.open(schema, map.ref(), Long.class, form.type())
-                : HeapMap.open(schema, map.ref(), Long.class, form.type());
+                ? HeapSortedMap.open(schema, map.ref(), Long.class, form.type(), indexes)
+                : HeapMap.open(schema, map.ref(), Long.class, form.type(), indexes);
         return new OpenMap<>(plan, form, again, byPort, byDay, deletedCell);
+    }
+
+    /** Changes the second index's line to what an earlier release would have written, unless it is being built or replaced. */
+    boolean makeLegacy(Transaction tx) {
+        View header = tx.read(tx.keep(map.ref()));
+        int[] fields = IntStream.range(1, header.refCount())
+                .filter(field ->
+                        !header.isNull(field) && header.getString(field).startsWith("day "))
+                .toArray();
+        if (fields.length != 1 || (header.getLong(0) & (1L << (fields[0] - 1))) == 0) return false;
+        tx.setBytes(header.ref(), fields[0], "day from ? by Long".getBytes(StandardCharsets.UTF_8));
+        return true;
     }
 
     Spot spot(long key) {
