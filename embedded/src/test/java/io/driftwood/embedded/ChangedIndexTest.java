@@ -59,6 +59,15 @@ class ChangedIndexTest extends IndexCase {
     }
 
     @Test
+    void aSearchLearnsThatANameHasBeenGivenToItsIndex() {
+        Program<Shipment> first = open(Shipment.class, FROM);
+        first.put("a", HULL);
+        open(Shipment.class).map().dropIndex("port");
+        open(Shipment.class, TO);
+        assertEquals(List.of("a"), first.find(TO, "Oslo"));
+    }
+
+    @Test
     void aProgramGoesOnWritingOnceItsIndexsNameIsAnothers() {
         Program<Shipment> first = open(Shipment.class, FROM);
         first.map().dropIndex("port");

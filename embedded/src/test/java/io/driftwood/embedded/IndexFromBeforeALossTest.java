@@ -10,6 +10,7 @@ import io.driftwood.client.DamagedException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Immutable;
@@ -40,7 +41,7 @@ class IndexFromBeforeALossTest {
     void haveALoss() {
         Schema schema = Schema.declare(cluster.connect(), Crate.class);
         TypedScope scope = schema.scope();
-        for (String name : List.of("sound", "lacking", "untagged", "spent")) {
+        for (String name : List.of("sound", "lacking", "untagged", "spent", "rootless", "holed")) {
             var map = HeapMap.create(schema, String.class, Crate.class, BY_BAY);
             scope.raw()
                     .setRoot(
@@ -56,9 +57,12 @@ class IndexFromBeforeALossTest {
             map.put(scope, "a", new Crate(7));
             if (name.equals("lacking")) scope.raw().setLong(leaf, TableLayout.TAG, 0);
             map.put(scope, "b", new Crate(7));
-            scope.raw().setLong(leaf, TableLayout.TAG, name.equals("untagged") ? 0 : 1);
+            if (name.equals("lacking")) scope.raw().setLong(leaf, TableLayout.TAG, 1);
+            if (name.equals("untagged")) scope.raw().setLong(leaf, TableLayout.TAG, 0);
         }
-        cluster.lose(cluster.otherShard, () -> scope.raw().allocate(Place.onShard(cluster.otherShard), Draft.of()));
+        cluster.lose(
+                cluster.otherShard,
+                () -> scope.raw().setRoot("lost", scope.raw().allocate(Place.onShard(cluster.otherShard), Draft.of())));
     }
 
     @AfterAll
@@ -96,6 +100,29 @@ class IndexFromBeforeALossTest {
         program.put("c", new Crate(7));
         assertThrows(DamagedException.class, () -> program.find(BY_BAY, 7));
         assertEquals(3, open("untagged", BY_BAY).find(BY_BAY, 7).size());
+    }
+
+    @Test
+    void oneThatIsLostAltogetherIsBuiltAgainToo() {
+        var before = open("rootless");
+        before.scope().raw().setRef(before.map().ref(), 1, before.scope().raw().getRoot("lost"));
+        var program = open("rootless", BY_BAY);
+        program.remove("a");
+        assertEquals(List.of("b"), program.find(BY_BAY, 7));
+    }
+
+    @Test
+    void aMapThatHasLostAValueStillOpensWithItAndSpendsOneNumber() {
+        var before = open("holed");
+        Scope raw = before.scope().raw();
+        raw.setRef(requireNonNull(raw.getRef(before.map().ref(), 0)), 0, raw.getRoot("lost"));
+        open("holed", BY_BAY);
+        var program = open("holed", BY_BAY);
+        assertEquals(3, program.scope().raw().read(program.map().ref()).refCount());
+        assertThrows(DamagedException.class, () -> program.find(BY_BAY, 7));
+        assertTrue(program.map().dropIndex("bay"));
+        List.of("a", "b").forEach(key -> program.put(key, new Crate(8)));
+        assertEquals(2, open("holed", BY_BAY).find(BY_BAY, 8).size());
     }
 
     @Test

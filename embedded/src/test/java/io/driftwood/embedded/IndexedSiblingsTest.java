@@ -7,11 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
+import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A map of a sealed interface has an index on the accessor of one of its records. */
@@ -62,6 +66,25 @@ class IndexedSiblingsTest extends IndexCase {
         assertEquals(List.of("barge"), open(Barge.class, ofBarges).find(ofBarges, 7));
     }
 
+    sealed interface Vessel {}
+
+    @Immutable
+    record Tug(String name) implements Vessel {}
+
+    @Immutable
+    record Ferry(int decks, String name) implements Vessel {}
+
+    @Test
+    void aPathFindsEachRecordOfASealedInterface() {
+        Index<Vessel, String> byName = Index.on("name", String.class, "name");
+        Schema schema = Schema.declare(heap, Vessel.class);
+        try (TypedScope scope = schema.scope();
+                var vessels = HeapMap.create(schema, Integer.class, Vessel.class, byName)) {
+            vessels.putAll(scope, Map.of(1, new Tug("Tern"), 2, new Ferry(3, "Tern"), 3, new Tug("Gull")));
+            assertEquals(2, vessels.find(scope, byName, "Tern").count());
+        }
+    }
+
     @Test
     void aMutableOneThatAnEarlierReleaseLetInCanBeRemovedAfterItHasChanged() {
         all.scope().update(tx -> {
@@ -72,6 +95,9 @@ class IndexedSiblingsTest extends IndexCase {
                 tx.raw().putEntry(leaf.ref(), leaf.getBytes(1), 64, changed);
             }
         });
+        assertThrows(
+                DeclarationException.class,
+                () -> open(Booking.class).find(Index.on("berth", Integer.class, "berth"), 7));
         open(Booking.class).remove("shipment");
         assertEquals(0, all.map().size(all.scope()));
         assertEquals(List.of(), shipments.find(BY_BERTH, 7));

@@ -40,14 +40,18 @@ record IndexKeys(IndexDeclaration heaps, KeyPath path, KeyShape shape) {
         }
     }
 
+    boolean is(Index<?, ?> index) {
+        return takesKeysOf(heaps, index) && path.equals(index.path) && heaps.isDerived() == index.isDerived;
+    }
+
     /** Throws unless a program's index is this one. */
     void checkIs(Index<?, ?> index) {
+        if (is(index)) return;
         if (!takesKeysOf(heaps, index))
             throw new DeclarationException("the heap has the index '" + this + " by " + heaps.keys() + "', not '" + this
                     + " by " + index.codec.declaration() + "'" + index.codec.advice());
-        if (!path.equals(index.path) || heaps.isDerived() != index.isDerived)
-            throw new DeclarationException("the heap has the index " + this + " on " + describe(path, heaps.isDerived())
-                    + ", not on " + describe(index.path, index.isDerived) + ". Give this one another name");
+        throw new DeclarationException("the heap has the index " + this + " on " + describe(path, heaps.isDerived())
+                + ", not on " + describe(index.path, index.isDerived) + ". Give this one another name");
     }
 
     private static String describe(KeyPath path, boolean isDerived) {

@@ -235,7 +235,11 @@ final class Indexes implements AutoCloseable {
     /** The one to search. */
     Kept ready(Context caller, Index<?, ?> index) {
         Stored found = latestReady(index.name);
-        if (found == null || found.keys == null || found.tree().hasDroppedLeaf || mayLackEntries(found)) reload(caller);
+        if (found == null
+                || found.keys == null
+                || !found.keys.is(index)
+                || found.tree().hasDroppedLeaf
+                || mayLackEntries(found)) reload(caller);
         for (found = latestReady(index.name);
                 found != null && hasLeftHeader(caller, found);
                 found = latestReady(index.name)) reload(caller);
