@@ -56,12 +56,13 @@ final class SimpleTypes {
         add(Character.class, value -> (long) value.charValue(), plain -> (char) ((Long) plain).intValue());
         add(Float.class, Float::doubleValue, plain -> ((Double) plain).floatValue());
         add(BigInteger.class, BigDecimal::new, plain -> ((BigDecimal) plain).toBigIntegerExact());
-        addRounding(Float.class, plain -> (double) ((Double) plain).floatValue());
-        addRounding(BigInteger.class, SimpleTypes::asWhole);
+        setStructure(Float.class, new Structure.Rounded(plain -> (double) ((Double) plain).floatValue()));
+        setStructure(BigInteger.class, new Structure.Rounded(SimpleTypes::asWhole));
         addText(LocalTime.class, LocalTime::parse);
         addText(LocalDateTime.class, LocalDateTime::parse);
         addText(OffsetDateTime.class, OffsetDateTime::parse);
         addText(ZonedDateTime.class, ZonedDateTime::parse);
+        setStructure(ZonedDateTime.class, Structure.Plain.ZONED_TIME);
         addText(ZoneId.class, ZoneId::of);
         addPrimitive(boolean.class, false);
         addPrimitive(byte.class, (byte) 0);
@@ -128,8 +129,8 @@ final class SimpleTypes {
         add(type, Number::longValue, plain -> narrow.apply(fitting((Long) plain, least, most)));
     }
 
-    private static void addRounding(Class<?> type, UnaryOperator<Object> round) {
-        BY_CLASS.put(type, Objects.requireNonNull(BY_CLASS.get(type)).rounding(round));
+    private static void setStructure(Class<?> type, Structure structure) {
+        BY_CLASS.put(type, Objects.requireNonNull(BY_CLASS.get(type)).with(structure));
     }
 
     /** A decimal with a fraction cannot be read as a whole number at all, so only its scale can be lost. */

@@ -67,9 +67,12 @@ record Slot(
                 : !kind.takesList();
     }
 
-    /** Whether a program that has widened it can store other fields than this one would, for a value that reads the same here. */
-    boolean mayReadRounded() {
-        return member.mayReadRounded();
+    /**
+     * Whether another program can store other fields than this one would, for a value that reads the same here. It may have widened a
+     * number, or its JDK may have other rules for a zone.
+     */
+    boolean hasSeveralForms() {
+        return member.mayReadRounded() || member.type().declaration().contains("ZonedDateTime");
     }
 
     void store(@Nullable Object value, Sink sink) {
@@ -197,9 +200,11 @@ record Slot(
         if (value == null) throw refusal("a " + member.javaType() + " cannot be null");
         if (value instanceof Boolean flag) return flag ? 1 : 0;
         if (value instanceof Character letter) return letter;
-        if (value instanceof Double || value instanceof Float)
-            return Double.doubleToLongBits(((Number) value).doubleValue());
-        return ((Number) value).longValue();
+        // Java lets Field.of(Leg::hours) take any number, by inferring a type that both have.
+        boolean isReal = value instanceof Double || value instanceof Float;
+        if (isReal != (member.javaType() == double.class || member.javaType() == float.class))
+            throw refusal("it is a " + member.javaType() + ", and was given a " + value.getClass().getSimpleName());
+        return isReal ? Double.doubleToLongBits(((Number) value).doubleValue()) : ((Number) value).longValue();
     }
 
     byte[] toBytes(@Nullable Object value) {

@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.WrongTypeException;
 import java.nio.ByteBuffer;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -103,7 +104,20 @@ sealed interface Structure {
 
     /** A value that a program reads whole or not at all. */
     enum Plain implements Structure {
-        VALUE;
+        VALUE,
+
+        /**
+         * The text of a {@code ZonedDateTime}. Its offset is by the zone rules of whichever JDK wrote it, so two texts are the same value
+         * if they have the same instant and zone.
+         */
+        ZONED_TIME {
+            @Override
+            public Object look(Object plain, Sight sight) {
+                String[] timeAndZone = ((String) plain).split("\\[", 2);
+                OffsetDateTime time = OffsetDateTime.parse(timeAndZone[0]);
+                return List.of(time.toInstant(), timeAndZone.length > 1 ? timeAndZone[1] : time.getOffset());
+            }
+        };
 
         @Override
         public boolean hasMore(@Nullable Object stored, Nulls nulls) {

@@ -152,7 +152,7 @@ public final class TypedScope implements Context, AutoCloseable {
     public <T, V> boolean compareAndSet(Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         FieldWrite write = write(object, field);
         if (write.commit(write.compareAndSet(expected, value))) return true;
-        return field.slot.mayReadRounded() && schema.heap().await(compareAsRead(object, field, expected, value));
+        return field.slot.hasSeveralForms() && schema.heap().await(compareAsRead(object, field, expected, value));
     }
 
     public <T, V> CompletableFuture<Boolean> compareAndSetAsync(
@@ -167,7 +167,7 @@ public final class TypedScope implements Context, AutoCloseable {
             Handle<T> object, int type, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         FieldWrite write = new FieldWrite(schema, scope.batch(), object, type, field);
         CompletableFuture<Boolean> exact = write.commitAsync(write.compareAndSet(expected, value));
-        if (!field.slot.mayReadRounded()) return exact;
+        if (!field.slot.hasSeveralForms()) return exact;
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
         var unused = exact.thenCompose(isSet -> isSet ? exact : compareAsRead(object, field, expected, value))
                 .handle((isSet, failure) ->
@@ -175,7 +175,7 @@ public final class TypedScope implements Context, AutoCloseable {
         return outcome;
     }
 
-    /** A shard compares what is stored, which a rounded value never matches, so a loop that reads and compares would never end. */
+    /** A shard compares what is stored, which may be another form of the value, so a loop that reads and compares might never end. */
     private <T, V> CompletableFuture<Boolean> compareAsRead(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         return transactAsync(tx -> tx.readAsync(object, Fetch.alone()).thenApply(found -> {

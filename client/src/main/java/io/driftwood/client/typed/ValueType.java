@@ -40,8 +40,8 @@ record ValueType(
                 restore);
     }
 
-    ValueType rounding(UnaryOperator<Object> round) {
-        return new ValueType(declaration, absent, leadsTo, new Structure.Rounded(round), flattener, restorer);
+    ValueType with(Structure other) {
+        return new ValueType(declaration, absent, leadsTo, other, flattener, restorer);
     }
 
     @Nullable
