@@ -15,7 +15,7 @@ public record Declaration(String name, List<Component> components) {
 
     /** What the heap calls a record's component: its {@link HeapName}, or else its own name. */
     public static String nameOf(RecordComponent component) {
-        return RecordShape.nameOf(component, component.getName());
+        return RecordShape.nameOf(component);
     }
 
     /** Whether some program has put this record, or all of this sealed interface's, in the sealed interface with that name. */

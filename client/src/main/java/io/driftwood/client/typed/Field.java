@@ -2,8 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.BadArgumentException;
 import java.io.Serializable;
-import java.lang.invoke.SerializedLambda;
-import java.lang.reflect.Method;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import org.jspecify.annotations.Nullable;
 
@@ -28,44 +27,43 @@ public final class Field<T, V> {
         V get(T object);
     }
 
-    private Field(RecordLayout layout, int position, Accessor<T, V> accessor) {
-        this.layout = layout;
-        this.position = position;
-        this.slot = layout.slots.get(position);
-        this.accessor = accessor;
+    /** @param accessor null for the component's own */
+    private Field(RecordComponent component, @Nullable Accessor<T, V> accessor) {
+        layout = RecordLayout.of(component.getDeclaringRecord());
+        position =
+                layout.slots.stream().map(each -> each.member().name()).toList().indexOf(component.getName());
+        slot = layout.slots.get(position);
+        RecordShape.Member member = slot.member();
+        this.accessor = accessor != null ? accessor : record -> (V) member.valueIn(record);
     }
 
+    /** By a reference to the record's accessor, or in Kotlin to its property. */
     public static <T extends Record, V> Field<T, V> of(Accessor<T, V> accessor) {
         RecordComponent component = componentOf(accessor);
-        if (component != null) {
-            RecordLayout layout = RecordLayout.of(component.getDeclaringRecord());
-            int position = layout.slots.stream()
-                    .map(each -> each.member().name())
-                    .toList()
-                    .indexOf(component.getName());
-            if (position >= 0) return new Field<>(layout, position, accessor);
-        }
-        throw new DeclarationException("a field is named by a reference to its accessor, such as Order::shipment");
+        if (component != null) return new Field<>(component, accessor);
+        component = Accessors.ofKotlinProperty(accessor);
+        if (component != null) return new Field<>(component, null);
+        throw new DeclarationException("a field is named by a reference to its accessor, such as Order::shipment, or as"
+                + " in Field.of(Order.class, \"shipment\", Handle.class)");
+    }
+
+    /** By the component's name in the code, and its class. This works in any language. */
+    public static <T extends Record, V> Field<T, V> of(Class<T> record, String name, Class<? super V> type) {
+        RecordComponent component = Accessors.named(record, name);
+        if (component == null) throw new DeclarationException(record.getName() + " has no component " + name);
+        if (boxed(component.getType()) != boxed(type))
+            throw new DeclarationException(record.getSimpleName() + "." + name + " is a "
+                    + component.getType().getName() + ", and not a " + type.getName());
+        return new Field<>(component, null);
+    }
+
+    private static Class<?> boxed(Class<?> type) {
+        return MethodType.methodType(type).wrap().returnType();
     }
 
     /** For collections: the component whose accessor a method reference names. Null for any other function. */
     public static @Nullable RecordComponent componentOf(Serializable function) {
-        if (!function.getClass().isSynthetic()) return null;
-        try {
-            Method describe = function.getClass().getDeclaredMethod("writeReplace");
-            describe.setAccessible(true);
-            SerializedLambda lambda = (SerializedLambda) describe.invoke(function);
-            Class<?> owner = Class.forName(
-                    lambda.getImplClass().replace('/', '.'),
-                    false,
-                    function.getClass().getClassLoader());
-            if (!owner.isRecord() || !lambda.getImplMethodSignature().startsWith("()")) return null;
-            for (RecordComponent component : owner.getRecordComponents())
-                if (component.getName().equals(lambda.getImplMethodName())) return component;
-            return null;
-        } catch (ReflectiveOperationException e) {
-            throw new DeclarationException("cannot tell which field is meant: " + e);
-        }
+        return Accessors.ofMethod(function);
     }
 
     @Override

@@ -109,20 +109,37 @@ final class RecordShape {
     /** Adds the type, and all that it holds or points to. */
     static void gather(Class<?> type, Set<Class<?>> closure) {
         if (type == Object.class || !closure.add(type) || type.isEnum()) return;
-        if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
-        else
+        if (!type.isSealed()) {
             for (Member member : of(type).members)
                 for (Class<?> next : member.type().leadsTo()) gather(next, closure);
+            return;
+        }
+        for (Class<?> permitted : type.getPermittedSubclasses()) {
+            if (permitted.isEnum())
+                throw new DeclarationException(type.getName() + " permits the enum " + permitted.getSimpleName()
+                        + ", but the heap can store only a sealed interface's records. Permit a record that holds the"
+                        + " enum instead");
+            gather(permitted, closure);
+        }
     }
 
     static String nameOf(Class<?> type) {
         return nameOf(type, type.getName());
     }
 
+    /** Before version 2.3, Kotlin put a component's annotation only on its field. */
+    static String nameOf(RecordComponent component) {
+        String own = component.getName();
+        for (var field : component.getDeclaringRecord().getDeclaredFields())
+            if (field.getName().equals(own)) return nameOf(component, nameOf(field, own));
+        return nameOf(component, own);
+    }
+
+    /** It may be any name that Java allows, since that may be the one that the heap has. */
     static String nameOf(AnnotatedElement element, String otherwise) {
         HeapName name = element.getAnnotation(HeapName.class);
         if (name == null) return otherwise;
-        if (name.value().matches("[\\w.$/-]+")) return name.value();
+        if (name.value().matches("[\\p{javaJavaIdentifierPart}./-]+")) return name.value();
         throw new DeclarationException("the name '" + name.value() + "' may have only letters, digits and _.$/-");
     }
 
@@ -168,7 +185,7 @@ final class RecordShape {
         accessor.setAccessible(true);
         MethodHandle getter = MethodHandles.lookup().unreflect(accessor);
         members.add(new Member(component.getName(), label, declarations.size(), component.getType(), type, getter));
-        declarations.add(type.declaration() + " " + nameOf(component, component.getName()));
+        declarations.add(type.declaration() + " " + nameOf(component));
     }
 
     /** A record inside another is a list of its components' plain values, by position, and then whatever more it was read with. */

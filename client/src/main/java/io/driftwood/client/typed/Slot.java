@@ -203,7 +203,8 @@ record Slot(
         // Java lets Field.of(Leg::hours) take any number, by inferring a type that both have.
         boolean isReal = value instanceof Double || value instanceof Float;
         if (isReal != (member.javaType() == double.class || member.javaType() == float.class))
-            throw refusal("it is a " + member.javaType() + ", and was given a " + value.getClass().getSimpleName());
+            throw refusal("it is a " + member.javaType() + ", and was given a "
+                    + value.getClass().getSimpleName());
         return isReal ? Double.doubleToLongBits(((Number) value).doubleValue()) : ((Number) value).longValue();
     }
 

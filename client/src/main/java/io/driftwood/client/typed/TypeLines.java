@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.typed.TypeRegistry.Entry;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -126,6 +127,27 @@ final class TypeLines {
         if (older.isEmpty() || older.containsAll(records)) return;
         throw new DeclarationException(name + " gains a record, but a salvage may have lost the declaration of one"
                 + " that objects already hold. " + advice(recoveries));
+    }
+
+    /**
+     * Earlier releases let a sealed interface be declared with an enum among its records, though they could store none. So no object holds
+     * one, and a program need not have it. This gives the interface's entry as if it had those of its own version.
+     */
+    Entry withFormerEnums(Entry sealed) {
+        Set<String> all = new LinkedHashSet<>(sealed.fields());
+        for (int line : linesOf(entries, sealed.name())) {
+            Entry known = entries.get(line);
+            boolean addsNone = known.fields().containsAll(sealed.fields());
+            for (String each : addsNone ? known.olderThanAnyOf(sealed.fields()) : known.fields())
+                if (isFormerEnum(each)) all.add(each);
+        }
+        return new Entry(sealed.name(), false, 0, List.copyOf(all));
+    }
+
+    /** A constant with a body was listed by the name of its anonymous class. */
+    private boolean isFormerEnum(String alternative) {
+        return linesOf(entries, alternative).length == 0
+                && (linesOf(entries, Entry.ENUM + alternative).length > 0 || alternative.matches(".+\\$\\d+"));
     }
 
     /** Constants are stored by name, so only the last line gains any. An earlier one may show that a version is older than that. */

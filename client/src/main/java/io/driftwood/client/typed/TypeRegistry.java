@@ -2,6 +2,7 @@ package io.driftwood.client.typed;
 
 import static io.driftwood.client.typed.Component.nameIn;
 import static io.driftwood.client.typed.Component.typeIn;
+import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
@@ -229,10 +230,11 @@ final class TypeRegistry {
             List<Entry> before = List.copyOf(entries);
             TypeLines lines = new TypeLines(entries, era, recoveries == era ? era : 0);
             Map<Class<?>, Entry> own = new LinkedHashMap<>();
-            for (Class<?> type : enums)
-                own.put(
-                        type,
-                        new Entry(Entry.ENUM + RecordShape.nameOf(type), false, 0, ValueTypes.alternativesOf(type)));
+            for (Class<?> type : enums) {
+                Entry choice =
+                        new Entry(Entry.ENUM + RecordShape.nameOf(type), false, 0, ValueTypes.alternativesOf(type));
+                own.put(type, type.isEnum() ? choice : lines.withFormerEnums(choice));
+            }
             List<Entry> withOwnEnums = new ArrayList<>(entries);
             withOwnEnums.addAll(own.values());
             Spelling spelling = new Spelling(withOwnEnums);
@@ -242,7 +244,7 @@ final class TypeRegistry {
                 lines.declareRecord(record);
             }
             for (Class<?> type : enums) {
-                List<String> alternatives = ValueTypes.alternativesOf(type);
+                List<String> alternatives = requireNonNull(own.get(type)).fields();
                 if (!type.isEnum()) lines.checkMayGainRecords(RecordShape.nameOf(type), alternatives);
                 lines.declareEnum(Entry.ENUM + RecordShape.nameOf(type), alternatives);
             }

@@ -39,6 +39,10 @@ final class ValueTypes {
             }
             constructor.setAccessible(true);
             Type type = typeCodedBy(codec);
+            Type raw = type instanceof ParameterizedType generic ? generic.getRawType() : type;
+            if (raw == Handle.class || raw == Ref.class)
+                throw new DeclarationException(
+                        codec.getName() + " cannot store a handle, since the collector would not see it");
             coded.put(type, coded(type, constructor.newInstance()));
         }
     }
@@ -84,8 +88,12 @@ final class ValueTypes {
         Type raw = type.getRawType();
         Type[] arguments = type.getActualTypeArguments();
         if (raw == Handle.class) {
-            if (arguments[0] instanceof Class<?> target) return ofHandle(target);
-            throw new DeclarationException(label + " must name what it points to, as Handle<Order> does");
+            if (!(arguments[0] instanceof Class<?> target))
+                throw new DeclarationException(label + " must name what it points to, as Handle<Order> does");
+            if (target.isEnum())
+                throw new DeclarationException(label + " points to the enum " + target.getSimpleName()
+                        + ", but only a record can be an object. Hold the enum itself, without a Handle");
+            return ofHandle(target);
         }
         if (raw == Optional.class) return ofOptional(of(arguments[0], label), label);
         if (raw == List.class) return ofCollection("List", of(arguments[0], label), Collections::unmodifiableList);
