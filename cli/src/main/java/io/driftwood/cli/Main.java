@@ -91,7 +91,13 @@ public final class Main {
             System.exit(commandLine(new NodeCommand())
                     .setCommandName("driftwood node")
                     .execute(Arrays.copyOfRange(args, 1, args.length)));
-        System.exit(commandLine(new Main()).execute(args));
+        int code = commandLine(new Main()).execute(args);
+        // A PrintStream keeps its failures to itself, and a script would take what was saved for the whole.
+        if (code == CommandLine.ExitCode.OK && System.out.checkError()) {
+            System.err.println("driftwood: the command succeeded, but its output could not all be written");
+            code = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(code);
     }
 
     public static CommandLine commandLine(Object command) {

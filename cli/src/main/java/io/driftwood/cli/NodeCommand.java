@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
+import io.driftwood.admin.local.MachineMemory;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.LoopCounts;
@@ -205,7 +206,7 @@ final class NodeCommand implements Runnable {
         if (printsMaxHeap) {
             MemoryPlan plan = withConfig(_ -> {}).memoryPlan();
             if (data != null) plan = plan.toLoad(data, shardsPerNode(), loopCounts());
-            System.out.println(plan.heapOptions(loopCore != null));
+            System.out.println("Java heap options: " + plan.heapOptions(loopCore != null));
             return;
         }
         LogQueue log = Logs.throughQueue();
@@ -335,7 +336,7 @@ final class NodeCommand implements Runnable {
     }
 
     private long processBytes() {
-        return processMemory == null ? ClusterPlan.machineBytes() : Units.parseBytes(processMemory);
+        return processMemory == null ? MachineMemory.bytes() : Units.parseBytes(processMemory);
     }
 
     MemoryPlan memoryPlan() {

@@ -1,11 +1,9 @@
 package io.driftwood.admin.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.admin.CommandException;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.server.jvm.MaxHeapSize;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -50,17 +48,12 @@ public final class ClusterPlan {
         if (nodes > MAX_FULL_SIZE_NODES) jvmOptions.addAll(SMALL_NODE);
         // Each JVM's optimizing compiler would take most of that node's share of the cores for its first minute.
         if (isCrowded()) jvmOptions.add("-XX:TieredStopAtLevel=1");
-        memoryBytes = Math.clamp(machineBytes() * 3 / 4 / nodes, 512L << 20, 8L << 30);
+        memoryBytes = Math.clamp(MachineMemory.bytes() * 3 / 4 / nodes, 512L << 20, 8L << 30);
     }
 
     /** Whether it has many nodes, and less than half a core for each. */
     boolean isCrowded() {
         return nodes > Math.max(MAX_FULL_SIZE_NODES, 2 * Runtime.getRuntime().availableProcessors());
-    }
-
-    /** The machine's memory, or the container's. */
-    public static long machineBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     public ClusterPlan basePort(int port) {
