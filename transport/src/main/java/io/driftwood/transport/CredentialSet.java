@@ -12,6 +12,8 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.security.KeyFactory;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -182,10 +184,23 @@ record CredentialSet(
         List<X509Certificate> authorities = Pem.authorities(authorityPem);
         // Given none, Netty would trust all of the JDK's.
         if (authorities.isEmpty()) throw new CertificateException("ca.pem has no authority's certificate");
+        authorities.forEach(CredentialSet::checkRuntimeKnowsKeyOf);
         return SslContextBuilder.forClient()
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3");
+    }
+
+    /** Otherwise each handshake would fail, in words that blame the certificates. */
+    private static void checkRuntimeKnowsKeyOf(X509Certificate authority) {
+        try {
+            KeyFactory.getInstance(authority.getPublicKey().getAlgorithm());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalArgumentException(
+                    "this Java runtime can't use the authority's key (" + e.getMessage()
+                            + "). If it was made with jlink, add the module jdk.crypto.ec",
+                    e);
+        }
     }
 
     private static InputStream stream(String text) {
