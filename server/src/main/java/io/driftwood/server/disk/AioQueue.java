@@ -3,10 +3,13 @@ package io.driftwood.server.disk;
 import io.driftwood.storage.Disk;
 import io.driftwood.wire.Invariants;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of the log's queues, whose writes the loop hands to the kernel itself. That spares two wake-ups of a thread for each.
@@ -18,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class AioQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(AioQueue.class);
+
+    /** Any file system may turn down a few overwrites, as when a backup tool has left the file in the page cache. */
+    private static final int REFUSALS_TO_MENTION = 1000;
+
     private static final class Descriptor {
         String file = "";
         long openedNs;
@@ -26,6 +34,9 @@ final class AioQueue {
         boolean isOpening;
 
         int fd = LinuxAio.NO_FILE;
+
+        /** The file's length when it was opened. A write within that needs no new blocks. */
+        long bytes;
     }
 
     private final Path directory;
@@ -38,6 +49,7 @@ final class AioQueue {
     private final List<Descriptor> descriptors = List.of(new Descriptor(), new Descriptor());
 
     private int nextToOpen;
+    private long refusedOverwrites;
 
     // The one write that is under way.
     private String file = "";
@@ -61,8 +73,21 @@ final class AioQueue {
         this.completion = completion;
         beganNs = System.nanoTime();
         Descriptor open = descriptor();
-        if (open == null || open.isOpening || open.fd == LinuxAio.NO_FILE || !aio.submit(tag, open.fd, offset, from))
+        if (open == null || open.isOpening || open.fd == LinuxAio.NO_FILE)
             thread.write(file, offset, from, true, onThreadWrote);
+        else if (!aio.submit(tag, open.fd, offset, from)) refused(from);
+    }
+
+    /** XFS does this whenever the file's time is due to be updated. To let the write wait instead would hold the loop on the disk. */
+    private void refused(ByteBuffer written) {
+        Descriptor open = descriptor();
+        boolean isOverwrite = open != null && offset + written.limit() <= open.bytes;
+        if (isOverwrite && ++refusedOverwrites == REFUSALS_TO_MENTION)
+            LOG.warn(
+                    "The file system of {} often turns down asynchronous writes, so commits take a slower path."
+                            + " If it is XFS, mount it with lazytime, or use ext4",
+                    directory);
+        thread.write(file, offset, written, true, onThreadWrote);
     }
 
     private @Nullable Descriptor descriptor() {
@@ -80,7 +105,7 @@ final class AioQueue {
             thread.count(written.limit(), System.nanoTime() - beganNs);
             end(null);
         } else {
-            thread.write(file, offset, written, true, onThreadWrote);
+            refused(written);
         }
     }
 
@@ -99,6 +124,7 @@ final class AioQueue {
         IoThread.Operation open = _ -> {
             LinuxAio.closeFile(descriptor.fd);
             descriptor.fd = LinuxAio.NO_FILE;
+            descriptor.bytes = Files.size(path);
             descriptor.fd = LinuxAio.openFile(path);
         };
         thread.submit(file, open, _ -> descriptor.isOpening = false);
