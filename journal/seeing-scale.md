@@ -21,3 +21,22 @@ Only a node has an urgent line, since a link is urgent when a program is at its 
 | Files that keep no bytes. A study used these | Costs nothing | The scrubber must be switched off in production code, and a follower that falls behind the cache can't be served, so no stall may be long |
 | Files on the real disk | Exact | Gigabytes for each simulated second, and I/O in the simulator |
 | **Compress each file that has been idle for 100 ms** | Exact: a node can't tell | Some of the simulator's time, so only clusters of over 100 nodes do it |
+
+That was just enough. With `-Xmx18g` and 256 orders for each node, the run took 21 GiB in all, and its heap was nearly full: it had at least six full collections. Most of it is arrays of bytes, and a sample of those that survived
+pointed to files that were in use. So give it 24 GiB. The usual 2,048 orders have not been tried at that size.
+
+## The figures to start from
+
+All are simulated, on `d0293a16` with these changes alone, with TLS, cycles back to back, and one seed. Each command follows `./driftwood simulate`. The target for the first three is a p99 of 10 ms at 400 nodes.
+They were run at 100, at the same rate for each node, since the machine was crowded.
+
+| | options | p50 / p99, ms | |
+|---|---|---|---|
+| A stall of 5 ms each second in every process | `--scale 100 --network ordinary --orders 512 --cycles 2 --stalls 5` | 3.3 / 12.8 | Nothing is relayed, and no link waits |
+| A round trip of 1 ms | `--scale 100 --network ordinary --orders 512 --cycles 1 --round-trip 1` | 15.0 / 24.2 | Planners relay 90% of their routes, and hold them. Nodes' links wait 0.4 ms if urgent and 16 if not, and the nodes are 91% busy |
+| 1,000 nodes at 833,000 a second | `--scale 1000 --network ordinary --planners 120 --rate 833 --orders 256 --cycles 1 --millis 250` | 3.2 / 6.2 | The planners are 92% busy. A cycle took 813 ms. In the 800 ms before, which had most of that cycle and the rise to the full rate, the p99 was 42 |
+| 24 nodes, one down for 15 s in every 5 | `--scale 24 --restarts 15` | | No full cycle in 400 s. A shard was 99% full by 300 s, and 6,133 of 15,629 replans were refused, some of them for a shard that had two nodes down |
+
+- At 1 ms the background line's mean wait rose from 6 ms in the warm-up to 16, and the run ended before it had levelled off. A replan there makes 1.6 further reads, which convoys save it on a near network.
+- The 1,000 nodes' heap is tiny, so its cycle says only that reports and marks end. That run took 35 minutes, on most of one core.
+- The restarts' victims are random, so outages overlap far more than they would among 400 nodes. An earlier study with other victims saw one cycle.

@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -84,12 +86,9 @@ class OpenBackupTest {
         try (OpenBackup backup = OpenBackup.open(released().getFirst());
                 Scope scope = backup.heap().scope(PATIENCE)) {
             Ref accounts = requireNonNull(scope.getRoot("accounts"));
-            total(accounts, scope::read);
-            long before = backup.heap().requestsSent();
-            total(accounts, scope::read);
-            long forReads = backup.heap().requestsSent() - before;
-            scope.transact(tx -> total(accounts, tx::read));
-            assertEquals(before + 2 * forReads, backup.heap().requestsSent());
+            assertEquals(
+                    answersTo(backup, own -> total(accounts, own::read)),
+                    answersTo(backup, own -> own.transact(tx -> total(accounts, tx::read))));
 
             assertThrows(
                     WrongTypeException.class,
@@ -104,6 +103,19 @@ class OpenBackupTest {
                         return true;
                     }));
         }
+    }
+
+    /** A request counts once, however often it was sent. */
+    private static int answersTo(OpenBackup backup, Consumer<Scope> work) {
+        var answers = new AtomicInteger();
+        try (Scope scope = backup.heap().scope(PATIENCE)) {
+            scope.trace(span -> answers.addAndGet(span.refusal() == null ? 1 : 0));
+            work.accept(scope);
+            // The caller may be woken before the listener has been told.
+            backup.heap().after(Duration.ZERO).join();
+        }
+        assertTrue(answers.get() > 120);
+        return answers.get();
     }
 
     @Test
