@@ -41,6 +41,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
+| [Receiving in a transaction](receiving-in-a-transaction.md) | A body blocks for its message, or acknowledges a lease | Five rules for whether a future's value was seen each lost a message or refused a commit |
 
 ## Replication and storage
 
@@ -68,6 +69,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
+| [Two domains](two-domains.md) | A leader applies an entry only once two hosts, racks or zones have synced it | Overlapping moves could give one host a shard's majority |
 
 ## The cluster
 
@@ -107,6 +109,11 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Saving packets in a large cluster](dear-packets.md) | Convoys, deferred frames and a lazy third member, where frames are spread thinly | 9 packets and a p99 of 5.3 ms at 400 simulated nodes, against 15 and 38 |
 | [Many nodes on one machine](crowded-machine.md) | No optimizing compiler, and a lower priority, for a crowded local cluster | 18 nodes on four cores take a light load from the start |
 | [Routing](routing.md) | One layer sends each frame direct or through a relay, within one budget of packets | At 100 nodes p50 went from 100 ms to 53; a budget that only followed the delay lost to a fixed one |
+| [Leaving protocol 9](leaving-protocol-9.md) | A founding raises old logs before its first step, and a cluster that is still on 9 is told two ways on | To drop protocol 9 would otherwise have shut out old backups |
+| [A salvage's hold](salvage-hold.md) | Keep what existed before a salvage, by taking earlier eras for roots | What a loss had cut off was freed within seconds |
+| [Ids with their cluster](object-ids.md) | An id that is kept outside includes its cluster, and a restored cluster refuses a bare one | Two restores of one backup can't agree on 64 bits |
+| [Paged backups](paged-backups.md) | Read a backup's objects from its files as they are needed | It had to fit in memory, and views need the same |
+| [Faults of the surroundings](surroundings.md) | The launcher reads only a marked line, a node obeys every limit above it, and the client is a module | Other systems' faults showed here too |
 
 ## The heap and the client
 
@@ -137,12 +144,15 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
 | [Callbacks that block](blocked-loop.md) | Callbacks run at one point of the turn, where a watchdog can give the loop to another thread | Other calls are 0.1 to 0.4 s late, where they hung for good |
-| [Choosing among seeds](seeds.md) | Join the cluster that most seeds answer for, and give up early only if most refuse | One seed of another version failed a connect |
+| [Choosing among seeds](seeds.md) | A program names its cluster, by name or id, and a new node beyond loopback is told its host | Every rule for voting among seeds could be fooled |
 | [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; blocking replans did 80% of the rate of futures, in one run |
 | [Several loops in a program](client-loops.md) | A scope stays on one loop, and one that has lent handles to another closes in two steps | One client can use several cores |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 | [A busy client spaces its turns](lingering.md) | Linger for a quarter of a round trip, and keep a turn's work within the cache | An object that is touched again after 8 MB of others costs 130 ns |
 | [What a replan costs its client](client-cost.md) | Encode records straight into images, and have the JIT inline less | The compiler had 36% of a planner's core after 25 s of load |
+| [Indexes are data](indexes-are-data.md) | An index's keys follow from stored bytes and a declared path, and no user code runs | Each check of a lambda bred another wrong answer |
+| [Salvaged lists](salvaged-lists.md) | Repair a list once, when it is opened | Guessing in each call had bred three bugs |
+| [Declared types](declared-types.md) | Refuse a type unless all its values can be stored, and compare zoned times by instant and zone | Reading all that `declare` accepts found five more faults |
 
 ## Speed and pauses
 
@@ -157,6 +167,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Stalls](stalls.md) | Trace each slow turn and remove its cause; let the loop go ahead of the JVM's threads | With quicker reads, the rate within 10 ms went from under 40,000 to 135,000 |
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |
 | [ZGC's entry barriers](entry-barriers.md) | Collect the Java heap less often, and read round a slow follower | One function took 1.5 ms after each phase; collections halved |
+| [Seeing what goes wrong at scale](seeing-scale.md) | Count relayed routes and waits in line, and give the simulator stalls | The collapse at 400 nodes could only be guessed at |
 
 ## Testing
 

@@ -420,7 +420,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [fence-stalls-shard](fence-stalls-shard.md) | all the message leases of expired programs end in one step | fixed |
 | [finish-upgrade-bars-transaction](finish-upgrade-bars-transaction.md) | on crowded nodes, a transaction within the limits could never commit under protocol 10 | fixed |
 | [finish-upgrade-fills-heap](finish-upgrade-fills-heap.md) | finishing an upgrade made a working heap refuse allocations | fixed |
-| [first-mark-refuses-burst](first-mark-refuses-burst.md) | a burst of writes to different keys conflicts over one mark in the map's header | open |
+| [first-mark-refuses-burst](first-mark-refuses-burst.md) | a burst of writes to different keys conflicts over one mark in the map's header | fixed |
 | [first-search-outlasts-transaction](first-search-outlasts-transaction.md) | a first search read the whole map in its transaction | fixed |
 | [flock-wrapper-refused](flock-wrapper-refused.md) | a node would not start under a script that locks its data directory | fixed |
 | [foreign-stage-is-acknowledged](foreign-stage-is-acknowledged.md) | a commit acknowledged a message if another future's stage that waited for it was given up | fixed |
@@ -459,8 +459,8 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [logged-unreadables-starve-queue](logged-unreadables-starve-queue.md) | unreadable messages came back faster than a consumer got through them | fixed |
 | [long-deadline-prolongs-overload](long-deadline-prolongs-overload.md) | with a long deadline, an overload outlasts its cause | open |
 | [long-held-record-inherits](long-held-record-inherits.md) | a record that was read long before a newer program came is taken for a constructed one | fixed |
-| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | open |
-| [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | open |
+| [lookalike-trials-outlast-deadline](lookalike-trials-outlast-deadline.md) | writes of large sets run out of time in a map with a lambda's index | fixed |
+| [lookalikes-hide-entry](lookalikes-hide-entry.md) | an older program's search missed an entry whose set it saw fewer elements of | fixed |
 | [lookalikes-skip-checks](lookalikes-skip-checks.md) | an index's checks passed over values with lookalikes, so searches missed them | fixed |
 | [loser-in-turn-starves](loser-in-turn-starves.md) | a transaction that loses in its turn goes on losing | fixed |
 | [lost-middle-page-for-good](lost-middle-page-for-good.md) | the elements of a list's lost middle page can't be overwritten, and a scan throws there | fixed |
@@ -471,7 +471,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [many-opens-fail-build](many-opens-fail-build.md) | opens fail when many programs build one new index at once | fixed |
 | [marks-overwrite-each-other](marks-overwrite-each-other.md) | one commit kept only the last of its marks, so an older program's search missed an entry | fixed |
 | [meta-annotation-finds-no-cluster](meta-annotation-finds-no-cluster.md) | `@WithDriftwood` failed on an annotation of the user's own | fixed |
-| [mixture-mark-spares-the-ends](mixture-mark-spares-the-ends.md) | an older program's write hides an entry from the one with only doubles | open |
+| [mixture-mark-spares-the-ends](mixture-mark-spares-the-ends.md) | an older program's write hides an entry from the one with only doubles | fixed |
 | [moved-disk-beside-dead-node](moved-disk-beside-dead-node.md) | a node whose data was moved waits for a node that is dead | fixed |
 | [moved-record-inherits](moved-record-inherits.md) | a record that an older program moved took the newer fields of the value that it replaced | fixed |
 | [mutable-sibling-spoils-index](mutable-sibling-spoils-index.md) | other records of a sealed interface entered an accessor's index | fixed |
@@ -592,7 +592,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [transaction-hangs-after-brief-oom](transaction-hangs-after-brief-oom.md) | a blocking call can hang after the Java heap was full for a moment | **open** |
 | [two-backups-one-folder](two-backups-one-folder.md) | a second backup deleted the files of one that had been reported as made | fixed |
 | [two-drains-at-once](two-drains-at-once.md) | two drains were both accepted where only one could finish | fixed |
-| [two-moves-one-host](two-moves-one-host.md) | a move and a repair at once put two of a shard's three voters on one host | open |
+| [two-moves-one-host](two-moves-one-host.md) | a move and a repair at once put two of a shard's three voters on one host | fixed |
 | [two-moves-one-zone](two-moves-one-zone.md) | a leaving voter that was kept gave its zone a majority for a whole repair | fixed |
 | [two-sponsors](two-sponsors.md) | one snapshot went on with two sponsors, and a confirmed write was lost | fixed |
 | [two-stops-beside-zone](two-stops-beside-zone.md) | stopping both other nodes of a shard beside a dead zone leaves it waiting for the zone | fixed |
@@ -623,3 +623,14 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [zone-dies-during-restart](zone-dies-during-restart.md) | a node that dies while another is restarting leaves their groups waiting for it | open |
 | [zoneless-node-gets-no-share](zoneless-node-gets-no-share.md) | a node with no zone relieves nobody in a zoned cluster on one host | fixed |
 | [zoneless-node-shares-host](zoneless-node-shares-host.md) | a missing `rack` or `zone` put two replicas of every group on one host | fixed |
+
+## Found in the release at d0293a16, and since
+
+| id | what went wrong | |
+|---|---|---|
+| [kotlin-cannot-name-a-field](kotlin-cannot-name-a-field.md) | `Field.of(Account::balance)` threw in Kotlin | fixed |
+| [lazy-follower-stays-behind](lazy-follower-stays-behind.md) | a follower that read its log from the disk applied it too slowly ever to catch up | fixed |
+| [new-zone-rules-stop-compare](new-zone-rules-stop-compare.md) | `compareAndSet` never matched a `ZonedDateTime` that a JDK with other zone rules had stored | fixed |
+| [published-port-names-no-address](published-port-names-no-address.md) | behind a published port, a refusal did not say which address was out of reach | fixed |
+| [sealed-enum-fails-late](sealed-enum-fails-late.md) | `declare` accepted a sealed interface that permits an enum, whose first write then threw | fixed |
+| [shared-authority-admits-services](shared-authority-admits-services.md) | any certificate that the authority had signed made a node | fixed |

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("..");
     private static final Path BUGS = ROOT.resolve("journal/bugs");
+    private static final Path LIST = ROOT.resolve("docs/reference/known-issues.md");
+    private static final String ENTRY = "(?m)^- \\*\\*\\[[\\w-]+]\\(\\.\\./\\.\\./journal/bugs/([\\w-]+)\\.md\\)";
 
     @Test
     void theIndexHasEveryBug() throws IOException {
@@ -25,13 +27,23 @@ class KnownIssuesTest {
 
     @Test
     void theManualHasJustThoseThatAreOpen() throws IOException {
-        String page = Files.readString(ROOT.resolve("docs/reference/known-issues.md"));
-        assertEquals(open(), matches("(?m)^- \\*\\*\\[[\\w-]+]\\(\\.\\./\\.\\./journal/bugs/([\\w-]+)\\.md\\)", page));
+        assertEquals(open(), matches(ENTRY, Files.readString(LIST)));
     }
 
     @Test
-    void soHasTheReadme() throws IOException {
-        assertEquals(open(), matches("journal/bugs/([\\w-]+)\\.md", Files.readString(ROOT.resolve("README.md"))));
+    void theReadmeHasJustThoseThatLoseDataOrAnswerWrongly() throws IOException {
+        String page = Files.readString(LIST);
+        assertEquals(
+                matches(ENTRY, page.substring(0, page.indexOf("## A node exits"))),
+                matches("journal/bugs/([\\w-]+)\\.md", Files.readString(ROOT.resolve("README.md"))));
+    }
+
+    @Test
+    void theGuaranteesNameNoBugThatHasBeenFixed() throws IOException {
+        String page = Files.readString(ROOT.resolve("docs/guarantees.md"));
+        Set<String> named = matches("\\[([\\w-]+)]\\(reference/known-issues\\.md#", page);
+        named.removeAll(open());
+        assertEquals(Set.of(), named);
     }
 
     @Test
