@@ -33,6 +33,7 @@ They were run at 100, at the same rate for each node, since the machine was crow
 | | options | p50 / p99, ms | |
 |---|---|---|---|
 | A stall of 5 ms each second in every process | `--scale 100 --network ordinary --orders 512 --cycles 2 --stalls 5` | 3.3 / 12.8 | Nothing is relayed, and no link waits |
+| Twice the rate | `--scale 100 --network ordinary --orders 512 --cycles 1 --rate 4166 --millis 250` | 26.3 / 39.1 | Each planner's one loop is full. No link waits |
 | A round trip of 1 ms | `--scale 100 --network ordinary --orders 512 --cycles 1 --round-trip 1` | 15.0 / 24.2 | Planners relay 90% of their routes, and hold them. Nodes' links wait 0.4 ms if urgent and 16 if not, and the nodes are 91% busy |
 | 1,000 nodes at 833,000 a second | `--scale 1000 --network ordinary --planners 120 --rate 833 --orders 256 --cycles 1 --millis 250` | 3.2 / 6.2 | The planners are 92% busy. A cycle took 813 ms. In the 800 ms before, which had most of that cycle and the rise to the full rate, the p99 was 42 |
 | 24 nodes, one down for 15 s in every 5 | `--scale 24 --restarts 15` | | No full cycle in 400 s. A shard was 99% full by 300 s, and 6,133 of 15,629 replans were refused, some of them for a shard that had two nodes down |
