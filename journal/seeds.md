@@ -1,7 +1,7 @@
 # Choosing among seeds
 
 **Decision.** A program or a command names its cluster, by name or id, and joins no other. It may leave the name out only if every seed is on loopback and is in the cluster's map.
-A node gives the name at the end of its welcome. The voting that came before is deleted.
+A node gives the name and the id at the end of its welcome. The voting that came before is deleted.
 
 ## The problem
 
@@ -32,6 +32,7 @@ FoundationDB and TigerBeetle have the client say which cluster it means.
 - A command with one seed went to it at once, before any map, and with no cluster's id. Now only `status` goes to a seed that has given no map, since no such node carries out anything else. Its answer is dropped if a map comes first.
 - `salvage` asks nodes by address, so the client's choice did not cover it. It took the cluster of the first seed that answered. It now checks the seeds' standings against the name.
 - A wrong guess: the first draft had a salvage rewrite a local cluster's `name` file. The nodes that it had left out would then have refused to start, since they set their data aside only under the former name. The new name has a file of its own.
+- The first version made the client 45 lines larger, though the voting had gone: its errors say much more. Putting the id in the welcome too let `ReplacementCheck` go, which had opened a second client every 5 s to ask a silent cluster's nodes whose they were.
 - Torture forgets seeds and restores under a new name in mid-round, so its programs read the name from a file at each connect.
 
 ## A node's host

@@ -93,7 +93,6 @@ final class Membership {
         if (options.rejoins && connection.hasOwnLoop())
             engine.post(() -> engine.whenExpired(() -> expired(connection)));
         connection.joined();
-        if (connection.hasOwnLoop()) new ReplacementCheck(connection, options).start();
         current = joined; // Last, so that a failure above leaves the search going.
     }
 

@@ -50,8 +50,8 @@ final class ClusterIdFilter implements Network {
     }
 
     @Override
-    public void offer(VersionRange versions, String cluster) {
-        network.offer(versions, cluster);
+    public void offer(VersionRange versions, String name, long id) {
+        network.offer(versions, name, id);
     }
 
     @Override

@@ -84,7 +84,7 @@ final class NodeContext {
         }
         bootstrap = new Bootstrap(asSeed(0, false));
         if (saved != null && !saved.identity().isNone()) install(saved.identity());
-        network.offer(offered(), settings.cluster());
+        network.offer(offered(), settings.cluster(), map().cluster());
     }
 
     /** 0 until it is listed, or the seeds have agreed to form a cluster. */
@@ -140,7 +140,7 @@ final class NodeContext {
         if (next.isNone() || map.version() <= map().version() || fault != null) return;
         if (!identity.isNone() && map.cluster() != map().cluster()) return;
         // U4: before the map is saved, since a node that can't follow it must leave its disk as it is.
-        network.offer(network.versions().from(map.protocol()), settings.cluster());
+        network.offer(network.versions().from(map.protocol()), settings.cluster(), map.cluster());
         NodeEntry listed = map.nodeAt(settings.address());
         // The map may lack this node, if it was forgotten while it ran. Restarted on that, it would lose the id by
         // which its groups know it.

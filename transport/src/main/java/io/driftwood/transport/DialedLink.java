@@ -48,6 +48,7 @@ final class DialedLink extends SocketLink {
     private long backoffNs = MIN_BACKOFF_NS;
     private String lastRefusal = "";
     private String cluster = "";
+    private long clusterId;
     private @Nullable InetAddress lastGood;
 
     /** While it is turned away, it shows in turn the current token and the last that was welcomed. */
@@ -72,6 +73,11 @@ final class DialedLink extends SocketLink {
     @Override
     public String clusterName() {
         return cluster;
+    }
+
+    @Override
+    public long clusterId() {
+        return clusterId;
     }
 
     @Override
@@ -236,7 +242,7 @@ final class DialedLink extends SocketLink {
         }
 
         /** A node of this name has welcomed it. If this is true, the link is to be opened with it at once. */
-        boolean isKept(String advertised, String itsCluster) {
+        boolean isKept(String advertised, String itsCluster, long itsClusterId) {
             if (round != of) return false;
             boolean isThatNode = advertised.equals(address);
             // Step 4. A name that was a node's own is far likelier to have moved than to be spelt anew.
@@ -244,6 +250,7 @@ final class DialedLink extends SocketLink {
             if (!isThatNode && (isInDoubt || !nameLeadsTo(to.getAddress()))) return false;
             round = null;
             cluster = itsCluster;
+            clusterId = itsClusterId;
             lastGood = to.getAddress();
             hasReachedThatNode = isThatNode;
             isANodesOwnName |= isThatNode;

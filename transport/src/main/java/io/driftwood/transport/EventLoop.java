@@ -328,8 +328,8 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     @Override
-    public void offer(VersionRange versions, String cluster) {
-        context.hello = context.hello.offering(versions, cluster);
+    public void offer(VersionRange versions, String cluster, long clusterId) {
+        context.hello = context.hello.offering(versions, cluster, clusterId);
     }
 
     @Override

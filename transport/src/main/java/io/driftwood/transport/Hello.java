@@ -10,13 +10,20 @@ import io.driftwood.wire.Writer;
  * The first frame of a connection: {@code magic:i32 oldest:u16 role:u8 advertised:string token:string process:i64 newest:u16}.
  * It offers a range of versions, and one that offers only one may leave out the last field.
  * The answer is {@code magic:i32 newest:u16 refusal:string process:i64}. A welcome has no refusal, and goes on with {@code advertised:string}, and
- * from version 11 with {@code cluster:string}. Both keep their form in every version, but for fields at the end, so that any two can tell whether they have one in common.
+ * from version 11 with {@code cluster:string clusterId:i64}. Both keep their form in every version, but for fields at the end, so that any two can tell whether they have one in common.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
  * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
- * @param cluster the name that a node gives in its welcomes. It is no part of the hello
+ * @param cluster the name that a node gives in its welcomes. It is no part of the hello, and nor is the id
  */
-record Hello(Role role, String advertised, String token, long process, VersionRange versions, String cluster) {
+record Hello(
+        Role role,
+        String advertised,
+        String token,
+        long process,
+        VersionRange versions,
+        String cluster,
+        long clusterId) {
     static final int MAX_BYTES = 1024;
 
     /** Begins a refusal that may not hold for long. */
@@ -25,7 +32,7 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     private static final int MAGIC = 0x54465244; // "DRFT"
 
     Hello(Role role, String advertised, String token, long process) {
-        this(role, advertised, token, process, VersionRange.SPOKEN, "");
+        this(role, advertised, token, process, VersionRange.SPOKEN, "", 0);
     }
 
     Writer write() {
@@ -50,7 +57,8 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
                 in.string(),
                 in.i64(),
                 new VersionRange(oldest, in.hasMore() ? Math.max(oldest, in.u16()) : oldest),
-                "");
+                "",
+                0);
         if (!ours.overlaps(hello.versions)) throw mismatch(ours, hello.versions);
         return hello;
     }
@@ -62,7 +70,7 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     Writer answer(String refusal) {
         Writer answer =
                 new Writer().i32(MAGIC).u16(versions.newest()).string(refusal).i64(process);
-        return refusal.isEmpty() ? answer.string(advertised).string(cluster) : answer;
+        return refusal.isEmpty() ? answer.string(advertised).string(cluster).i64(clusterId) : answer;
     }
 
     static String readRefusal(Reader in) {
@@ -81,11 +89,11 @@ record Hello(Role role, String advertised, String token, long process, VersionRa
     }
 
     Hello showing(String token) {
-        return new Hello(role, advertised, token, process, versions, cluster);
+        return new Hello(role, advertised, token, process, versions, cluster, clusterId);
     }
 
-    Hello offering(VersionRange next, String name) {
-        return new Hello(role, advertised, token, process, next, name);
+    Hello offering(VersionRange next, String name, long id) {
+        return new Hello(role, advertised, token, process, next, name, id);
     }
 
     @Override

@@ -201,7 +201,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         long process = answer.i64();
         String advertised = answer.string();
         String cluster = answer.hasMore() ? answer.string() : "";
-        if (attempt.isKept(advertised, cluster)) open(attempt.link(), process, newestVersion);
+        long clusterId = answer.hasMore() ? answer.i64() : 0;
+        if (attempt.isKept(advertised, cluster, clusterId)) open(attempt.link(), process, newestVersion);
         else close();
     }
 

@@ -17,7 +17,7 @@ class HelloFormatTest {
     private static final String NINE = "0900";
     private static final String TEN = "0a00";
     private static final String MIDDLE = "02" + "03000000613a31" + "0100000074" + "0900000000000000";
-    private static final Hello HELLO = new Hello(Role.OPERATOR, "a:1", "t", 9, new VersionRange(9, 10), "");
+    private static final Hello HELLO = new Hello(Role.OPERATOR, "a:1", "t", 9, new VersionRange(9, 10), "", 0);
 
     @Test
     void aHello() {
@@ -46,10 +46,12 @@ class HelloFormatTest {
     }
 
     @Test
-    void aWelcomeIsThatOfVersionTenWithTheClustersNameAtItsEnd() {
+    void aWelcomeIsThatOfVersionTenWithTheClustersNameAndIdAtItsEnd() {
         String bytes = DRFT + TEN + "00000000" + "0900000000000000" + "03000000613a31";
-        Hello named = HELLO.offering(HELLO.versions(), "c");
-        assertEquals(bytes + "0100000063", HEX.formatHex(named.answer("").toArray()));
+        Hello named = HELLO.offering(HELLO.versions(), "c", 7);
+        assertEquals(
+                bytes + "0100000063" + "0700000000000000",
+                HEX.formatHex(named.answer("").toArray()));
     }
 
     @Test

@@ -28,6 +28,11 @@ public interface ForwardingLink extends Link {
     }
 
     @Override
+    default long clusterId() {
+        return next().clusterId();
+    }
+
+    @Override
     default boolean isLoopback() {
         return next().isLoopback();
     }

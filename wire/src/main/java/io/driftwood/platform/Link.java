@@ -61,6 +61,11 @@ public interface Link {
         return "";
     }
 
+    /** The same for the id of its cluster. It is 0 as well if the node was in none yet. */
+    default long clusterId() {
+        return 0;
+    }
+
     /** Whether all that this outgoing link is known to lead to is on loopback. That is so of any link in memory. */
     default boolean isLoopback() {
         return true;

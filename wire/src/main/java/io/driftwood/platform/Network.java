@@ -21,8 +21,8 @@ public interface Network {
         return VersionRange.SPOKEN;
     }
 
-    /** From now on a node deals only with peers that speak one of these, and tells them the name of its cluster. */
-    default void offer(VersionRange versions, String cluster) {}
+    /** From now on a node deals only with peers that speak one of these, and tells them the name and id of its cluster. */
+    default void offer(VersionRange versions, String cluster, long clusterId) {}
 
     default Grouping grouping() {
         return Grouping.MEASURED;

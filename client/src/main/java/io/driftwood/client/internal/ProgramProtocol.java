@@ -255,21 +255,6 @@ public final class ProgramProtocol implements Actor {
         return maps.seeds();
     }
 
-    public void askForMap(String address) {
-        if (isRunning()) maps.askForAnyVersion(address);
-    }
-
-    /** Whether a node of another cluster has answered. */
-    public boolean hasMetAnotherCluster() {
-        return maps.hasMetAnother();
-    }
-
-    /** Refusals say so, until its own coordinator answers. It changes nothing else. */
-    public void foundAnotherClusterAt(String address) {
-        sessions.setReplacedNode(address);
-        others.tell(other -> other.foundAnotherClusterAt(address));
-    }
-
     /** The time when the current piece of the turn began. */
     public long now() {
         return loop.now();
@@ -464,7 +449,6 @@ public final class ProgramProtocol implements Actor {
     }
 
     private void renewed(RenewedMessage renewed) {
-        sessions.setReplacedNode(null);
         if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
         sessions.shortages.update(renewed.shortages());
         maps.latestIs(renewed.mapVersion());

@@ -152,7 +152,7 @@ public final class SimulatedProcess implements Loop, Network {
     }
 
     @Override
-    public void offer(VersionRange versions, String name) {
+    public void offer(VersionRange versions, String name, long id) {
         cluster = name;
     }
 

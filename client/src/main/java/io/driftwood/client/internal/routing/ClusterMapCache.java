@@ -135,6 +135,7 @@ public final class ClusterMapCache {
     }
 
     private void ask(Link node) {
+        if (isOfAnotherCluster(node)) metAnother(node);
         ClusterMap map = routes.map();
         node.send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(map.cluster(), map.version())));
     }
@@ -147,16 +148,25 @@ public final class ClusterMapCache {
             olderMap = isNews ? ClusterMap.EMPTY : map;
             return isNews;
         }
+        metAnother(from);
+        return false;
+    }
+
+    /** Such a node hangs up on a program's key before it has answered, so only its welcome can tell. */
+    private boolean isOfAnotherCluster(Link node) {
+        return cluster != 0 && node.clusterId() != 0 && node.clusterId() != cluster;
+    }
+
+    private void metAnother(Link from) {
         if (!hasMetAnother)
             LOG.error(
                     "The node at {} is now of another cluster, which this client will never use. If its own was replaced or restored, connect anew",
                     from);
         hasMetAnother = true;
-        return false;
     }
 
     /** Any node that has a cluster answers this. */
-    public void askForAnyVersion(String address) {
+    private void askForAnyVersion(String address) {
         network.link(address).send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(cluster, 0)));
     }
 
@@ -185,6 +195,9 @@ public final class ClusterMapCache {
         List<String> unreached = new ArrayList<>();
         for (int node : routes.members(group)) {
             String address = routes.address(node);
+            if (address != null && isOfAnotherCluster(network.link(address)))
+                return ", and the node at " + address
+                        + " is now of another cluster. If the program's own was replaced or restored, connect anew";
             if (address == null || network.link(address).isConnected()) continue;
             String why = seeds.troubleAt(address);
             unreached.add(why.isEmpty() ? address : address + " (" + why + ")");

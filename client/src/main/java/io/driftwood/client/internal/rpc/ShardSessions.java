@@ -63,7 +63,6 @@ public final class ShardSessions {
     private final Set<Link> broken = new LinkedHashSet<>();
     private final Set<Link> rerouted = new LinkedHashSet<>();
     private @Nullable OutcomeHandler handler;
-    private @Nullable String replacedNode;
     private boolean ticking;
     private boolean inTurn;
     private long lookedNs;
@@ -117,11 +116,6 @@ public final class ShardSessions {
         return Objects.requireNonNull(handler);
     }
 
-    /** See {@link io.driftwood.client.internal.ProgramProtocol#foundAnotherClusterAt}. */
-    public void setReplacedNode(@Nullable String address) {
-        replacedNode = address;
-    }
-
     /** @param hadNs what was left of its call's or transaction's time when the request was made */
     String whyUnanswered(int shard, boolean isSilent, long hadNs) {
         String awaited = rollCall.awaitedFor(shard);
@@ -131,10 +125,7 @@ public final class ShardSessions {
             return "the call or its transaction has used up its own deadline: it had " + Math.max(0, hadNs) / MS
                     + " ms left when it asked shard " + shard + shortages.whyStalled(shard);
         String why = "shard " + shard + (isSilent ? " is out of reach" : " is too slow");
-        if (!isSilent || replacedNode == null)
-            return why + shortages.whyStalled(shard) + (isSilent ? locators.unreached(shard) : "");
-        return why + ", and the node at " + replacedNode
-                + " is now of another cluster. If the program's own was replaced or restored, connect anew";
+        return why + shortages.whyStalled(shard) + (isSilent ? locators.unreached(shard) : "");
     }
 
     /** Opens one if need be. */
