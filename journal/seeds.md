@@ -33,6 +33,7 @@ FoundationDB and TigerBeetle have the client say which cluster it means.
 - `salvage` asks nodes by address, so the client's choice did not cover it. It took the cluster of the first seed that answered. It now checks the seeds' standings against the name.
 - A wrong guess: the first draft had a salvage rewrite a local cluster's `name` file. The nodes that it had left out would then have refused to start, since they set their data aside only under the former name. The new name has a file of its own.
 - The first version made the client 45 lines larger, though the voting had gone: its errors say much more. Putting the id in the welcome too let `ReplacementCheck` go, which had opened a second client every 5 s to ask a silent cluster's nodes whose they were.
+- The simulator's programs were first given a fixed name, so after a salvage none could join, and one seed in six failed. They now take the new cluster's id, as an operator would have them do.
 - Torture forgets seeds and restores under a new name in mid-round, so its programs read the name from a file at each connect.
 
 ## A node's host

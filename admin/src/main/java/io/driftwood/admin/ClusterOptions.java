@@ -106,9 +106,10 @@ public class ClusterOptions {
         }
     }
 
-    /** The directory of the local cluster, or null if the command has been given seeds. */
-    public @Nullable Path local() {
-        return givenSeeds() == null ? directory() : null;
+    /** The directory of the local cluster, if there is one of that name, whether or not the command has been given seeds. */
+    public @Nullable Path localNamed(String name) {
+        boolean exists = Files.exists(directory().resolve(SEEDS_FILE));
+        return exists && readSeeds(directory()).cluster().equals(name) ? directory() : null;
     }
 
     public SeedList seeds() {

@@ -37,6 +37,11 @@ public final class SalvagedNodes implements Salvage.Nodes {
         deadlineNs = System.nanoTime() + patience.toNanos();
     }
 
+    /** The cluster's name before the salvage, as it was given, or as its seeds on loopback have said. */
+    public String formerName() {
+        return seeds.wanted();
+    }
+
     @Override
     public Map<String, Standing> ask(Map<String, SalvageOrder> orders) {
         Map<String, CompletableFuture<byte[]>> asked = new LinkedHashMap<>();

@@ -41,6 +41,10 @@ final class SalvagedSeeds {
                     "no seed that answers is of the cluster '" + wanted + "'. They are of " + names(all));
     }
 
+    String wanted() {
+        return wanted;
+    }
+
     private boolean isWanted(Succession its) {
         return Stream.of(List.of(its.name(), its.cluster()), its.formerNames(), its.formerIds())
                 .flatMap(List::stream)

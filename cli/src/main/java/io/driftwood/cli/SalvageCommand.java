@@ -101,15 +101,11 @@ final class SalvageCommand implements Callable<Integer> {
         List<String> seeds =
                 Stream.concat(given.addresses().stream(), added.stream()).toList();
         try (Operator operator = Operator.connect(cluster.options().deadline(ANSWER))) {
-            var salvage = new Salvage(
-                    new SalvagedNodes(operator, given, patience),
-                    seeds,
-                    word(),
-                    new SecureRandom(),
-                    System.out::println);
+            var nodes = new SalvagedNodes(operator, given, patience);
+            var salvage = new Salvage(nodes, seeds, word(), new SecureRandom(), System.out::println);
             if (name == null)
                 System.out.println("No salvage is under way. Nodes that were thawed: " + salvage.cancel() + ".");
-            else if (force) run(salvage, name);
+            else if (force) run(salvage, name, nodes);
             else preview(salvage, name);
         } catch (SalvageException e) {
             throw new CommandException(String.valueOf(e.getMessage()));
@@ -140,9 +136,9 @@ final class SalvageCommand implements Callable<Integer> {
                 + (losses.isEmpty() ? "" : " --accept-loss " + losses));
     }
 
-    private void run(Salvage salvage, String newName) throws InterruptedException {
+    private void run(Salvage salvage, String newName, SalvagedNodes nodes) throws InterruptedException {
         Salvage.Result successor = salvage.run(newName, accepted);
-        Path local = cluster.local();
+        Path local = cluster.localNamed(nodes.formerName());
         if (local != null) LocalCluster.noteSalvage(local, successor.name());
         var seeds = new SeedList(Long.toString(successor.cluster()), successor.nodes());
         Foundings.await(ClusterOptions.options(seeds, cluster.credentials()), System.out);

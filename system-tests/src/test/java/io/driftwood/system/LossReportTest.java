@@ -48,7 +48,7 @@ class LossReportTest {
                 lost = Refs.format(object.id());
                 holder = Refs.format(order.id());
             }
-            String seeds = seedsOf(cluster);
+            String seeds = seedsOf(cluster) + " --cluster second";
             driftwood.succeeds(
                     killAndPlanSalvage(driftwood, cluster, doomed),
                     "no copy left, and are now empty",

@@ -138,6 +138,11 @@ public final class Cluster implements AutoCloseable {
         onSalvaged = task;
     }
 
+    /** What a program that starts now calls it. A salvage changes its name, so after one this is its id. */
+    public String nameOrId() {
+        return former.isEmpty() ? NAME : Long.toString(map.cluster());
+    }
+
     /** How often it has become a new cluster. */
     public int salvages() {
         return former.size();

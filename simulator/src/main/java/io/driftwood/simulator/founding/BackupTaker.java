@@ -63,7 +63,7 @@ final class BackupTaker implements BackupRun.Destination {
         this.shadows = shadows;
         process = net.addHost("backup", Link.Role.OPERATOR).start(random.split());
         var embedded = Operator.embed(
-                Options.seeds(cluster.seeds()).cluster(Cluster.NAME).deadline(Duration.ofSeconds(1)),
+                Options.seeds(cluster.seeds()).cluster(cluster.nameOrId()).deadline(Duration.ofSeconds(1)),
                 process,
                 process,
                 process::wake);

@@ -76,7 +76,7 @@ final class FoundingAudit {
                 .map(machine -> machine.host().address())
                 .toList();
         Options options = Options.seeds(seeds)
-                .cluster(Cluster.NAME)
+                .cluster(cluster.nameOrId())
                 .connectTimeout(Duration.ofNanos(PATIENCE_NS))
                 .lease(Duration.ofMinutes(10));
         var embedded = Driftwood.embed(options, process, process, process::wake);

@@ -100,7 +100,7 @@ public final class Workload implements ExternalRoots, AutoCloseable {
     public void launch(int leaseMs, long deadlineMs, Consumer<SimulatedProgram> connected) {
         SimulatedHost host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
         Options options = Options.seeds(cluster.seeds())
-                .cluster(Cluster.NAME)
+                .cluster(cluster.nameOrId())
                 .name(host.toString())
                 .deadline(Duration.ofMillis(deadlineMs));
         if (leaseMs != DEFAULT_LEASE) options = options.lease(Duration.ofMillis(leaseMs));

@@ -98,10 +98,10 @@ class ReadErrorsTest extends ClusterCase {
                                 .filter(each -> each.contains("only an operator"))
                                 .count()
                         == 3 * 4);
-        String seeds = " --seeds " + String.join(",", cluster.seeds());
+        String where = " --dir cluster";
         var driftwood = new Commands(directory());
-        driftwood.fails("recover 0 --force" + seeds, "driftwood salvage");
-        driftwood.succeeds("salvage --cluster mended --force --accept-loss 0,1,2,3" + seeds, "is now 'mended'");
+        driftwood.fails("recover 0 --force" + where, "driftwood salvage");
+        driftwood.succeeds("salvage --cluster mended --force --accept-loss 0,1,2,3" + where, "is now 'mended'");
         writes.verify(connect());
     }
 
