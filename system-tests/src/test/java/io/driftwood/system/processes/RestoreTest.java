@@ -25,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -273,6 +274,7 @@ class RestoreTest extends ClusterCase {
         driftwood().succeeds("restore --from backup --to new --cluster new", "cluster up --dir new");
         closing(() -> LocalCluster.stopAll(directory().resolve("new")));
         driftwood().succeeds("cluster up --dir new --memory 1g", "Credentials");
-        assertHolds(first.options().connectTimeout(PATIENCE), 1, 3);
+        Options restored = Options.seeds(first.seeds()).cluster("new").connectTimeout(PATIENCE);
+        assertHolds(restored.credentials(Objects.requireNonNull(first.programCredentials())), 1, 3);
     }
 }
