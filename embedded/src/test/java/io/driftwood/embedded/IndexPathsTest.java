@@ -225,6 +225,8 @@ class IndexPathsTest extends IndexCase {
         assertEquals(List.of("early"), newer.find(byKilos, 3L));
         older.remove("a");
         assertEquals(List.of("early"), newer.within(byKilos, Range.all()));
+        assertEquals(List.of("early"), newer.find(Index.derived("kilos", Long.class, "kilos"), 3L));
+        assertRefused("one component", () -> Index.derived("kilos", Long.class, "kilos|grams"));
         assertRefused("derived", () -> open(NewParcel.class, Index.of("kilos", Long.class, NewParcel::kilos)));
     }
 

@@ -74,6 +74,13 @@ public final class Index<V, I> {
         return Index.<V, I>of(name, keyType, accessor).asDerived();
     }
 
+    /** The same by the heap's name for the component, for a language such as Kotlin, whose references don't show an accessor. */
+    public static <V, I> Index<V, I> derived(String name, Class<I> keyType, String component) {
+        Index<V, I> index = on(name, keyType, component);
+        if (index.path.component() != null) return index.asDerived();
+        throw new DeclarationException("the derived index " + name + " must be on one component, not on " + component);
+    }
+
     private Index<V, I> asDerived() {
         return new Index<>(name, codec.type(), path, true);
     }
