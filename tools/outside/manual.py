@@ -107,10 +107,12 @@ def recover_without(rig, gone, wait):
 
 
 def salvage(rig, name, absent, wait="60s"):
-    """Takes addresses, and accepts any loss that the command names. Whether it has finished."""
+    """Takes addresses, and accepts any loss that the command names. It says that the absent have stopped, and ends the hold. Whether it has finished."""
     words = ["salvage", f"--cluster={name}", f"--wait={wait}"] + [f"--without={address}" for address in absent]
-    losses = re.search(r"--accept-loss ([\d,]+)", rig.command(*words).stdout)
-    return rig.command(*words, "--force", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
+    asked = re.findall(r"(--accept-loss|--stopped) ([\d,]*\d)", rig.command(*words).stdout)
+    done = rig.command(*words, "--force", *[f"{option}={ids}" for option, ids in asked])
+    if done.returncode == 0 and "release-held" in done.stdout: done = rig.command("release-held", "--force")
+    return done.returncode == 0
 
 
 def groups_that_ask(status):
