@@ -61,3 +61,7 @@ The earlier release's own command still salvages a cluster on protocol 10, with 
 ## How it is tested
 
 The simulator's oracle takes old objects for roots from the salvage until the operator asks for the release, whatever the shards believe. So newer garbage must still go, and nothing that a held object leads to may.
+With foundings as the only fault, seed 12 catches each of `hold-keeps-nothing`, `hold-not-traced` and `hold-keeps-newer-garbage`. `SalvageHoldTest` and `LossReportTest` use the commands on real processes.
+
+By hand, a cluster that `d0293a16` had written was salvaged with `--finish-upgrade`. Its hold on 1,000,003 objects outlasted a kill of every node and a second salvage. `held` found their one top in 6.1 s, in a single
+run on four cores of a busy machine, with the command's start. The release then freed them. What a hold adds to a cycle's time has not been measured.
