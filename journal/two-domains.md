@@ -30,7 +30,8 @@ A leader answers only from what it has applied. It begins to serve only once its
 ## Cost
 
 The domains are numbered when the members, the placement or the map change. Levels that divide the members alike are kept once, so a settled shard has one. An acknowledgement that moves the commit index then costs three comparisons of references
-and one pass over three numbers, and allocates nothing. The prototype compared strings for every pair of members at every level. In a settled group the limit is always the commit index, so no message leaves later.
+and one pass over three numbers, and allocates nothing. In a tight loop on a busy machine, five runs of 20 million took 29 to 34 ns each and allocated 0 bytes, with a fence to reset it counted in. No whole cluster was timed.
+The prototype compared strings for every pair of members at every level. In a settled group the limit is always the commit index, so no message leaves later.
 
 Calls wait while only one domain answers. That is new for a shard that is spreading from zones a, a and b when b dies: it waits until the replica in c has its copy. A directory in that state waits for a member that is already placed, since it can log no new placement.
 `Suspensions.crowdingADomain` stays, because to lose a domain that has most of the voters still takes a salvage, though one that loses nothing confirmed.
@@ -39,4 +40,4 @@ Calls wait while only one domain answers. That is new for a shard that is spread
 
 `TwoDomainsTest` has each clause, and `HostsTest` the original scene. In a quarter of the simulator's seeds the machines share domains, and `DomainCheck` compares what leaders serve with what disks have synced.
 Its first version looked only at the groups in each node's map, and failed seed 5 wrongly: a founder can acknowledge a new shard's entries before its map has the shard.
-The planted bugs are `confirmed-from-one-domain`, and the scripted `established-in-one-domain`, `served-with-no-placement` and `new-leader-serves-from-one-domain`.
+Seeds seldom hold a leader for as long as an election timeout, so the waiting itself rests on the scripted tests. The planted bugs are `confirmed-from-one-domain`, which seed 37 caught, and the scripted `established-in-one-domain`, `served-with-no-placement` and `new-leader-serves-from-one-domain`.

@@ -1,6 +1,6 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** Open. No cluster can tell in every case, as the arguments below show. Gaps 1 to 5 remain, and gap 6 closed when forced recoveries went ([salvage](../salvage.md)).
+**Status.** Open, and narrowed to nodes that have lost their [anchors](../anchors.md), as by a reboot or a move to another machine or container. No cluster can tell in every case, as the arguments below show. Gaps 1 to 5 remain, and gap 6 closed when forced recoveries went ([salvage](../salvage.md)).
 For a time this was called an assumption, and its tests were deleted. They are back, since confirmed writes are lost.
 
 **Found by** review.
@@ -13,7 +13,7 @@ For a time this was called an assumption, and its tests were deleted. They are b
 [is expired](running-program-snapshot.md). Four gaps in that have been closed: [forgotten-recoveries](forgotten-recoveries.md), [founded-twice](founded-twice.md),
 [excused-past](excused-past.md) and [undone-map](undone-map.md). Six more are below.
 
-**Tests.** Each of gaps 1 to 5 names a test that is expected to fail. That of gap 6 passes.
+**Tests.** Each of gaps 1 to 5 names a test that is expected to fail, in which no machine has an anchor. `AnchorTest` has the same without the reboot, and passes. That of gap 6 passes.
 
 **Cost.** None.
 
@@ -26,7 +26,7 @@ Each argument gives two histories that look the same to whoever must decide. In 
 - First: the power fails at noon, and every node starts again at one.
 - Second: snapshots are taken at noon, the cluster confirms writes, and at one every node starts on its snapshot.
 
-The disks, the clocks and all the messages are the same. The first must need no operator. Only something outside the cluster could tell, and it depends on no such thing. A program's
+The disks, the clocks and all the messages are the same, if the machines have rebooted. The first must need no operator. Only something outside the cluster could tell, and it depends on no such thing. A program's
 word won't do to stop it: a program may lie, and could then stop any cluster.
 
 `SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo`.

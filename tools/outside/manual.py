@@ -8,7 +8,7 @@ HTTP_PORT = 21001
 
 def node_options(rig, node):
     """What a node is started with, the first time and every other."""
-    settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": f"{GRACE}s",
+    settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "anchors": node.anchors, "grace": f"{GRACE}s",
                 "http": f"{node.ip}:{HTTP_PORT}", "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m"}
     if node.zone: settings["zone"] = node.zone
     # The number of shards would otherwise follow that of the loops.

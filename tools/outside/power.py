@@ -3,9 +3,10 @@ import os, shutil, struct
 
 
 def forget(node):
-    """The directory is taken to be synced as it stands."""
-    shutil.rmtree(node.unsynced, ignore_errors=True)
-    os.mkdir(node.unsynced)
+    """The machine reboots. Its directory is taken to be synced as it stands, and it has no anchors left to show that that is old."""
+    for memory in node.unsynced, node.anchors:
+        shutil.rmtree(memory, ignore_errors=True)
+        os.mkdir(memory)
 
 
 def drop_unsynced(node):

@@ -35,7 +35,7 @@ class Snapshots(Nemesis):
         self.rig.start_programs()
 
     def _go_back(self, nodes):
-        """It leaves the nodes stopped, on disks that are some seconds old."""
+        """It leaves the nodes stopped and their machines rebooted, on disks that are some seconds old."""
         for node in nodes:
             node.pause()
         time.sleep(0.1)

@@ -105,6 +105,12 @@ final class NodeCommand implements Runnable {
     private @Nullable Path data;
 
     @Option(
+            names = "--anchors",
+            paramLabel = "DIR",
+            description = "A tmpfs, where it notes how far its disk has got. Default: ${DEFAULT-VALUE}.")
+    private Path anchors = Path.of("/dev/shm");
+
+    @Option(
             names = "--memory",
             paramLabel = "SIZE",
             description = "For its objects, such as 6g. Default: what --process-memory safely holds, up to 3/4 of it.")
@@ -225,7 +231,7 @@ final class NodeCommand implements Runnable {
         ServerSettings settings = settings();
         MemoryPlan plan = memoryPlan();
         JvmTuning.begin(plan.javaHeapBytes(), loopCore, settings.node().loops().all());
-        Server server = Server.startAlone(settings, plan, endpoints);
+        Server server = Server.startAlone(settings, plan, endpoints, anchors);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(log, thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             after(MAX_STOP, () -> dieOfSlowStop(log));

@@ -47,8 +47,24 @@ public interface HostProcess {
         return new MemoryBudget();
     }
 
-    static HostProcess unmeasured(MemoryBudget budget, Consumer<Restart> restart, Supplier<AddedLoop> loops) {
+    /** Called only while the node is being made. */
+    default AnchorStore anchors() {
+        return AnchorStore.NONE;
+    }
+
+    /** F5: whether the disk shows that it is a copy, so that the node will be given {@link ServerNode#startOnCopy}. */
+    default boolean isOnCopy() {
+        return false;
+    }
+
+    static HostProcess unmeasured(
+            MemoryBudget budget, Consumer<Restart> restart, Supplier<AddedLoop> loops, AnchorStore anchors) {
         return new HostProcess() {
+            @Override
+            public AnchorStore anchors() {
+                return anchors;
+            }
+
             @Override
             public AddedLoop addLoop() {
                 return loops.get();

@@ -65,13 +65,14 @@ public final class ServerNode implements Actor {
 
     private final NodeContext self;
     private final ClusterMembership membership;
+    private final List<Integer> oldLogs;
     private @Nullable CopyGate gate;
     private boolean isSwitching;
     private boolean stopping;
     private boolean closed;
 
     /**
-     * Recovers what the disk holds, which blocks. Nothing is sent or written before {@link #start}.
+     * Recovers what the disk holds, which blocks. Nothing is sent, or written to it, before {@link #start}.
      *
      * @throws io.driftwood.storage.StorageException if the disk can't be read
      * @throws IllegalArgumentException if the disk belongs to another cluster, or to a node at another address, or is for another release
@@ -90,6 +91,10 @@ public final class ServerNode implements Actor {
         self = new NodeContext(
                 settings.withCluster(name), loop, network, storage, DiskPart.count(disk), host, this::handle);
         membership = new ClusterMembership(self, salvaged, host, observer);
+        long cluster = (self.plan != null ? self.plan.map() : self.map()).cluster();
+        // A copy that is held back must stay as it is, so that it can still be restored from.
+        boolean goesOn = cluster != 0 && self.plan == null && !host.isOnCopy();
+        oldLogs = Anchor.renew(host.anchors(), logs(), cluster, self.incarnation, goesOn);
         self.loops.begin();
     }
 
@@ -142,7 +147,7 @@ public final class ServerNode implements Actor {
         self.loop.schedule(0, this::tick);
     }
 
-    /** Lets a {@link Backup} tell whether this disk is older than another. Call it once, at the start. */
+    /** Lets a {@link Backup} or an {@link Anchor} tell whether this disk is old. Call it once, at the start. */
     public void recordStart() {
         self.loops.tellAll(each -> StartHistory.add(each.self.storage(), self.incarnation));
     }
@@ -490,6 +495,11 @@ public final class ServerNode implements Actor {
     /** The loop, and so the log, that has a group or would have it. */
     public int loopOf(int group) {
         return self.loops.atRest(group).self.number();
+    }
+
+    /** F9. The numbers of the logs that it found to have gone back in time. */
+    public List<Integer> oldLogs() {
+        return oldLogs;
     }
 
     /** By loop. */

@@ -18,10 +18,28 @@ final class StartHistory {
         return saved == null ? new long[0] : Reader.of(saved).longs();
     }
 
+    /**
+     * Where the latest of those starts found the log to end, the oldest first. Earlier releases do not read these, and leave them out
+     * when they add a start.
+     */
+    static long[] foundEnds(Storage storage) {
+        byte[] saved = storage.record(RECORD);
+        if (saved == null) return new long[0];
+        Reader in = Reader.of(saved);
+        long[] _ = in.longs();
+        return in.hasMore() ? in.longs() : new long[0];
+    }
+
     static void add(Storage storage, long incarnation) {
-        long[] before = load(storage);
-        long[] starts = Arrays.copyOfRange(before, Math.max(0, before.length + 1 - MAX_KEPT), before.length + 1);
-        starts[starts.length - 1] = incarnation;
-        storage.putRecord(RECORD, new Writer().longs(starts).toArray(), () -> {});
+        Writer out = new Writer()
+                .longs(followedBy(load(storage), incarnation))
+                .longs(followedBy(foundEnds(storage), storage.foundEnd()));
+        storage.putRecord(RECORD, out.toArray(), () -> {});
+    }
+
+    private static long[] followedBy(long[] before, long next) {
+        long[] kept = Arrays.copyOfRange(before, Math.max(0, before.length + 1 - MAX_KEPT), before.length + 1);
+        kept[kept.length - 1] = next;
+        return kept;
     }
 }

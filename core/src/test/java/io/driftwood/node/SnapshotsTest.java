@@ -15,7 +15,6 @@ import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** F6. Nodes are started on snapshots of their volumes, which nothing on those tells from the originals. */
+/**
+ * F6. Nodes are started on snapshots of their volumes, which nothing on those tells from the originals. Their machines have
+ * rebooted, so they have no anchors either: {@link AnchorTest} has those.
+ */
 class SnapshotsTest {
     private static final List<String> NODES =
             IntStream.rangeClosed(1, 9).mapToObj(n -> "n" + n).toList();
@@ -36,7 +38,7 @@ class SnapshotsTest {
                     cluster.node("n1").map().directory())
             .mapToObj(cluster::addressOf)
             .toList();
-    private final Map<String, Map<String, byte[]>> snapshots = snapshots();
+    private final Map<String, Map<String, byte[]>> snapshots = cluster.snapshots(NODES);
 
     @AfterEach
     void close() {
@@ -49,24 +51,6 @@ class SnapshotsTest {
                         .noneMatch(cluster.node("n1").map().directoryGroup()::isOn))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private Map<String, Map<String, byte[]>> snapshots() {
-        Map<String, Map<String, byte[]>> all = new TreeMap<>();
-        for (String node : NODES) {
-            Map<String, byte[]> files = new TreeMap<>();
-            cluster.files(node).forEach((name, bytes) -> files.put(name, bytes.clone()));
-            all.put(node, files);
-        }
-        return all;
-    }
-
-    private void putBack(List<String> nodes, Map<String, Map<String, byte[]>> from) {
-        for (String node : nodes) {
-            cluster.files(node).clear();
-            requireNonNull(from.get(node))
-                    .forEach((name, bytes) -> cluster.files(node).put(name, bytes.clone()));
-        }
     }
 
     private void write() {
@@ -96,15 +80,15 @@ class SnapshotsTest {
         }
         write();
         members.forEach(cluster::kill);
-        var latest = snapshots();
-        putBack(members, snapshots);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(members, snapshots);
         members.forEach(cluster::start);
         cluster.run(3000 * MS);
         assertStopped(shard.id(), members);
         assertFalse(cluster.status().problems().isEmpty());
 
         members.forEach(cluster::kill);
-        putBack(members, latest);
+        cluster.putBack(members, latest);
         members.forEach(cluster::start);
         cluster.awaitSettled(9);
     }
@@ -113,7 +97,7 @@ class SnapshotsTest {
     void soItDoesAfterAPowerCutUntilAnOperatorAcceptsTheLoss() {
         write();
         NODES.forEach(cluster::kill);
-        putBack(members, snapshots);
+        cluster.putBack(members, snapshots);
         NODES.forEach(cluster::start);
         cluster.run(5000 * MS);
         assertStopped(shard.id(), members);
@@ -130,7 +114,7 @@ class SnapshotsTest {
         write();
         List<String> restarted = isPowerCut ? NODES : members;
         restarted.forEach(cluster::kill);
-        putBack(members, snapshots);
+        cluster.putBack(members, snapshots);
         restarted.forEach(cluster::start);
         if (silentMs > 0) directory.forEach(node -> cluster.pause(node, silentMs * MS));
         for (int ms = 0; ms < 4000; ms++) {
@@ -158,7 +142,7 @@ class SnapshotsTest {
     void aShardThatHearsInTimeNeverGoesOn() {
         write();
         members.forEach(cluster::kill);
-        putBack(members, snapshots);
+        cluster.putBack(members, snapshots);
         cluster.start(members.getFirst());
         cluster.run(1000 * MS);
         members.subList(1, 3).forEach(cluster::start);
@@ -187,7 +171,7 @@ class SnapshotsTest {
                 .toList();
         later.forEach(cluster::kill);
         cluster.run(pauseMs * MS);
-        putBack(later, snapshots);
+        cluster.putBack(later, snapshots);
         for (int start = 0; start < 3; start++) {
             later.forEach(cluster::start);
             cluster.run(5000 * MS);
@@ -206,7 +190,7 @@ class SnapshotsTest {
         NODES.forEach(cluster::kill);
         String later = members.getFirst();
         List<String> rest = NODES.stream().filter(node -> !node.equals(later)).toList();
-        putBack(rest, snapshots);
+        cluster.putBack(rest, snapshots);
         rest.forEach(cluster::start);
         cluster.run(2000 * MS);
         cluster.status();
@@ -221,7 +205,7 @@ class SnapshotsTest {
             cluster.salvageWithout(later);
         } else {
             NODES.forEach(cluster::kill);
-            putBack(List.of(later), snapshots);
+            cluster.putBack(List.of(later), snapshots);
             NODES.forEach(cluster::start);
         }
         cluster.run(5000 * MS);
@@ -233,7 +217,7 @@ class SnapshotsTest {
     void aClusterWhoseDisksHaveAllGoneBackSaysSo() {
         write();
         NODES.forEach(cluster::kill);
-        putBack(NODES, snapshots);
+        cluster.putBack(NODES, snapshots);
         NODES.forEach(cluster::start);
         cluster.run(10_000 * MS);
         assertStopped(Refs.DIRECTORY, directory);
@@ -245,7 +229,7 @@ class SnapshotsTest {
         write();
         directory.forEach(cluster::kill);
         members.forEach(cluster::kill);
-        putBack(members, snapshots);
+        cluster.putBack(members, snapshots);
         members.forEach(cluster::start);
         cluster.run(3000 * MS);
         assertStopped(shard.id(), members);
@@ -257,12 +241,12 @@ class SnapshotsTest {
     void aShardThatHasGoneBackByAMomentStops() {
         write();
         cluster.run(3000 * MS);
-        var earlier = snapshots();
+        var earlier = cluster.snapshots(NODES);
         long before = committedIndex();
         cluster.command(AdminCommand.COLLECT, "");
         cluster.await("a commit", () -> committedIndex() > before);
         NODES.forEach(cluster::kill);
-        putBack(members, earlier);
+        cluster.putBack(members, earlier);
         NODES.forEach(cluster::start);
         cluster.run(5000 * MS);
         assertStopped(shard.id(), members);

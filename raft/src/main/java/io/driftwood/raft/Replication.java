@@ -117,11 +117,8 @@ public final class Replication {
 
     /** F5. Call it before the first turn, if the disk is a copy: no log on it shows all that the node has acknowledged. */
     public void markAsOldCopies() {
-        for (Member member : members) {
-            RaftLog log = member.log();
-            log.refillFor(
-                    List.of(log.isWhole() ? RaftLog.OLD_COPY : context.process().incarnation()));
-        }
+        for (Member member : members)
+            member.log().markAsOldCopy(context.process().incarnation());
     }
 
     /** Call it before the first turn, if the node has less memory than when it wrote its disk. See {@link RestoreLimit}. */

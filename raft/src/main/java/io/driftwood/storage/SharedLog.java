@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class SharedLog {
 
     /** For each batch, how long steps 2 and 3 took. */
     final TimeHistogram syncTimes = new TimeHistogram();
+
+    /** See {@link Storage#afterEachBatch}. */
+    LongConsumer afterEachBatch = _ -> {};
 
     private final Disk disk;
     private final Loop loop;
@@ -277,6 +281,7 @@ final class SharedLog {
         Invariants.check(batch.end() > durable, "S1: batches become durable in order");
         Invariants.check(batch.end() <= synced, "R1: a batch is durable only once it has been synced");
         durable = batch.end();
+        afterEachBatch.accept(durable);
         pendingBytes -= batch.unpackedBytes;
         writtenBytes += batch.paddedLength();
         syncs++;

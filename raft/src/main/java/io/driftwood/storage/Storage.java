@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class Storage {
     private final StorageSettings settings;
     private boolean hasLostItsEnd;
     private final boolean hadHeadRecord;
+    private final long foundEnd;
     private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
@@ -107,6 +109,7 @@ public final class Storage {
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         byte[] head = records.get(HEAD_RECORD);
         hadHeadRecord = head != null;
+        foundEnd = found.end();
         long noted = head == null ? 0 : Reader.of(head).i64();
         hasLostItsEnd = noted > Segment.sequenceOf(found.end()) || !end.vouchesFor(found.end(), hadHeadRecord);
         if (hasLostItsEnd)
@@ -261,6 +264,16 @@ public final class Storage {
     /** Every change up to this position has been synced. */
     public long durable() {
         return log.durable();
+    }
+
+    /** Where the log ended when it was opened. Every later change is at a higher position. */
+    public long foundEnd() {
+        return foundEnd;
+    }
+
+    /** Has the listener told each new {@link #durable} position, before anybody can have acted on it. */
+    public void afterEachBatch(LongConsumer listener) {
+        log.afterEachBatch = listener;
     }
 
     /** Runs the task once a position is durable: in order of position, and never within this call. */

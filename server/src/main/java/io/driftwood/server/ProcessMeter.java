@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
+import io.driftwood.node.AnchorStore;
 import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.jvm.Safepoints;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** What this process has used, and the way to its restart. */
+/** What this process has used, what it has found on its machine, and the way to its restart. */
 final class ProcessMeter implements HostProcess {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
@@ -29,6 +30,8 @@ final class ProcessMeter implements HostProcess {
     private final MemoryBudget budget;
     private final Supplier<List<HostWarning>> warnings;
     private final Consumer<Restart> restart;
+    private final AnchorStore anchors;
+    private final boolean isOnCopy;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final Safepoints safepoints = new Safepoints();
@@ -41,7 +44,11 @@ final class ProcessMeter implements HostProcess {
             LoopThreads loops,
             MemoryBudget budget,
             Supplier<List<HostWarning>> warnings,
-            Consumer<Restart> restart) {
+            Consumer<Restart> restart,
+            AnchorStore anchors,
+            boolean isOnCopy) {
+        this.anchors = anchors;
+        this.isOnCopy = isOnCopy;
         this.warnings = warnings;
         this.restart = restart;
         this.loops = loops;
@@ -112,6 +119,16 @@ final class ProcessMeter implements HostProcess {
     @Override
     public void restart(Restart how) {
         restart.accept(how);
+    }
+
+    @Override
+    public AnchorStore anchors() {
+        return anchors;
+    }
+
+    @Override
+    public boolean isOnCopy() {
+        return isOnCopy;
     }
 
     @Override

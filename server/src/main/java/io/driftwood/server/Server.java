@@ -2,7 +2,9 @@ package io.driftwood.server;
 
 import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.AnchorFiles;
 import io.driftwood.server.jvm.MemoryPlan;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,32 +16,52 @@ public final class Server implements AutoCloseable {
     private final long budgetBytes;
     private final List<String> notices;
     private final @Nullable Endpoints endpoints;
+    private final @Nullable AnchorFiles anchors;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     /** Null between two lives, and once it has been stopped. */
     private @Nullable ServerLife life;
 
-    private Server(ServerSettings settings, long budgetBytes, List<String> notices, @Nullable Endpoints endpoints) {
+    private Server(
+            ServerSettings settings,
+            long budgetBytes,
+            List<String> notices,
+            @Nullable Endpoints endpoints,
+            @Nullable AnchorFiles anchors) {
+        this.anchors = anchors;
         this.budgetBytes = budgetBytes;
         this.notices = notices;
         this.endpoints = endpoints;
         this.settings = settings;
     }
 
-    /** Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. */
+    /**
+     * Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. It keeps no anchors (F9),
+     * since a program's tests may well start again and again on copies of one directory.
+     */
     public static Server start(ServerSettings settings) {
-        return new Server(settings, MemoryBudget.DEFAULT_BYTES, List.of(), null).begin();
+        return new Server(settings, MemoryBudget.DEFAULT_BYTES, List.of(), null, null).begin();
     }
 
-    /** The same, for a node that has its process to itself. It takes over the endpoints, which are answering already. */
-    public static Server startAlone(ServerSettings settings, MemoryPlan memory, @Nullable Endpoints endpoints) {
-        return new Server(settings, memory.budgetBytes(), Surroundings.notices(settings.data(), memory), endpoints)
+    /**
+     * The same, for a node that has its process to itself. It takes over the endpoints, which are answering already.
+     *
+     * @param anchors a directory in the machine's memory
+     */
+    public static Server startAlone(
+            ServerSettings settings, MemoryPlan memory, @Nullable Endpoints endpoints, Path anchors) {
+        return new Server(
+                        settings,
+                        memory.budgetBytes(),
+                        Surroundings.notices(settings.data(), memory),
+                        endpoints,
+                        new AnchorFiles(anchors))
                 .begin();
     }
 
     private synchronized Server begin() {
         // The node asks on its own loop, which can't wait for its own end.
-        life = new ServerLife(settings, budgetBytes, notices, endpoints)
+        life = new ServerLife(settings, budgetBytes, notices, endpoints, anchors)
                 .begin(settings, how -> Thread.ofPlatform().name("restart").start(() -> restart(how)));
         var _ = life.stopped().whenComplete((_, thrown) -> {
             if (thrown != null) stopped.completeExceptionally(thrown);

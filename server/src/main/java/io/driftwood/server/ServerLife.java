@@ -2,10 +2,12 @@ package io.driftwood.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.directory.NodeSelector;
+import io.driftwood.node.AnchorStore;
 import io.driftwood.node.HostProcess;
 import io.driftwood.node.SavedCluster;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.AnchorFiles;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.disk.ReadOnlyDisk;
 import io.driftwood.server.disk.Seal;
@@ -46,12 +48,19 @@ final class ServerLife {
     private final EventLoop loop;
     private final FileDisk disk;
     private final LoopThreads loops;
+    private final @Nullable AnchorFiles anchors;
 
     private CertificateExpiry expiry;
     private @Nullable ServerNode node;
     private volatile List<HostWarning> warnings = List.of();
 
-    ServerLife(ServerSettings settings, long budgetBytes, List<String> notices, @Nullable Endpoints endpoints) {
+    ServerLife(
+            ServerSettings settings,
+            long budgetBytes,
+            List<String> notices,
+            @Nullable Endpoints endpoints,
+            @Nullable AnchorFiles anchors) {
+        this.anchors = anchors;
         this.notices = notices;
         this.endpoints = endpoints;
         budget = new MemoryBudget(budgetBytes);
@@ -110,13 +119,20 @@ final class ServerLife {
     }
 
     private void serve(ServerSettings settings, Consumer<HostProcess.Restart> restart) {
-        var meter = new ProcessMeter(loop, loops, budget, () -> warnings, restart);
+        var meter = new ProcessMeter(
+                loop,
+                loops,
+                budget,
+                () -> warnings,
+                restart,
+                Objects.requireNonNullElse(anchors, AnchorStore.NONE),
+                disk.isCopy());
         loop.start(() -> {
             review();
             if (!disk.submitFrom(loop)) LOG.info("asynchronous I/O is not available, so threads write the log");
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.recordStart();
-            if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);
+            if (meter.isOnCopy()) made.startOnCopy(disk::acceptCopy);
             else made.start();
             node = made;
             return made;
@@ -197,6 +213,7 @@ final class ServerLife {
 
         loop.close();
         loops.close();
+        if (anchors != null) anchors.release();
         if (sealed) disk.closeSealed();
         else disk.close();
         if (node != null) node.close();

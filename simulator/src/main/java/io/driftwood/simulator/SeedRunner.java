@@ -35,6 +35,9 @@ public final class SeedRunner {
 
     /** Shown even if they never happen, which would mean that the simulator has gone blunt. */
     private static final List<String> RARE_EVENTS = List.of(
+            "anchors: a reboot hides an old disk",
+            "anchors: an old disk is noticed",
+            "anchors: every disk goes back",
             "calls: done after being unknown",
             "coordinator lost in BARRIER_ON",
             "coordinator lost in ROOTS",

@@ -46,6 +46,7 @@ public final class Simulation {
     private static final int WIDE_OBJECT_PERCENT = 15;
     private static final int STAGED_RACE_PERCENT = 30;
     private static final int SHARED_DOMAINS_PERCENT = 25;
+    private static final int ANCHORS_PERCENT = 50;
 
     /** In virtual time. Nothing that is merely slow takes so long. */
     private static final long PATIENCE_NS = 40 * SECOND;
@@ -109,6 +110,7 @@ public final class Simulation {
                 ? new StagedRace(net, random.split(), shadows, workload)
                 : null;
         if (random.chance(SHARED_DOMAINS_PERCENT)) cluster.shareDomains(random.split());
+        if (random.chance(ANCHORS_PERCENT)) cluster.keepAnchors();
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 
@@ -150,6 +152,7 @@ public final class Simulation {
         if (upgrade != null) roll(upgrade);
         if (plan.faults().contains(FaultKind.CLEAN_OUTAGE)) cleanOutage();
         playADiskScene();
+        if (plan.faults().contains(FaultKind.OLD_DISK) && cluster.keepsAnchors()) startAllOnOldDisks();
         if (plan.faults().contains(FaultKind.STOP_BESIDE_ABSENCE)) stopBesideAnAbsence();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
         if (plan.faults().contains(FaultKind.PROGRAM_HALF_CUT)) halfCut(FaultKind.PROGRAM_HALF_CUT, "a shard");
@@ -280,6 +283,12 @@ public final class Simulation {
         if (scenes.isEmpty()) return;
         await("the cluster does not repair itself", injector::isRepaired);
         if (world.violation() == null) injector.diskScenes().playOneOf(scenes);
+        heal();
+    }
+
+    private void startAllOnOldDisks() {
+        await("the cluster does not repair itself", injector::isRepaired);
+        if (world.violation() == null) injector.diskScenes().startAllOnOldDisks();
         heal();
     }
 

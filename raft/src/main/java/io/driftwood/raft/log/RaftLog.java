@@ -220,6 +220,11 @@ public final class RaftLog {
         saveState();
     }
 
+    /** F5, F9. The disk has gone back in time, so this copy may lack what the node has acknowledged. */
+    public void markAsOldCopy(long incarnation) {
+        refillFor(List.of(isWhole() ? OLD_COPY : incarnation));
+    }
+
     private boolean isOldCopy() {
         return refillingFor.contains(OLD_COPY) && !isEmpty();
     }

@@ -39,6 +39,7 @@ public final class Cluster implements AutoCloseable {
     final SimulatedNetwork net;
     List<LoopCounts> loops = List.of(LoopCounts.ONE);
     boolean beganEmpty = true;
+    private boolean keepsAnchors;
     /** Null unless machines share domains. */
     @Nullable
     SharedDomains domains;
@@ -118,6 +119,15 @@ public final class Cluster implements AutoCloseable {
     /** Each node that starts from now on takes one of these, so it may come back with more loops or fewer. */
     public void loops(List<LoopCounts> choices) {
         loops = choices;
+    }
+
+    /** F9. Without this, each start of a node is like one after a reboot, or in a new container. */
+    public void keepAnchors() {
+        keepsAnchors = true;
+    }
+
+    public boolean keepsAnchors() {
+        return keepsAnchors;
     }
 
     /** Call it before any node has started. */

@@ -1,6 +1,8 @@
 package io.driftwood.simulator.cluster;
 
+import io.driftwood.node.AnchorStore;
 import io.driftwood.node.HostProcess;
+import io.driftwood.node.MemoryAnchors;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
@@ -28,6 +30,7 @@ public final class Machine {
     private final Cluster cluster;
     private final SimulatedHost host;
     private final SeededRandom random;
+    private MemoryAnchors anchors = new MemoryAnchors();
     private Tuning tuning;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
@@ -71,7 +74,8 @@ public final class Machine {
                     HostProcess.unmeasured(
                             new MemoryBudget(tuning.budgetBytes()),
                             how -> cluster.world.after(0, () -> restart(loop, how)),
-                            () -> addLoop(loop)),
+                            () -> addLoop(loop),
+                            cluster.keepsAnchors() ? anchors : AnchorStore.NONE),
                     isChecked ? witness : ShardObserver.NONE);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
@@ -105,8 +109,17 @@ public final class Machine {
         // frame is a bug.
         if (cluster.salvages() > 0) loop.overlook("is not the key of program");
         loop.begin(started, afterTurn);
+        if (cluster.keepsAnchors()) checkAnchors(started);
         started.start();
         if (cluster.isBeingFounded()) started.found();
+    }
+
+    private void checkAnchors(ServerNode started) {
+        started.recordStart();
+        if (started.oldLogs().isEmpty()) return;
+        cluster.world.count("anchors: an old disk is noticed");
+        if (!disk.mayHaveGoneBack())
+            cluster.world.fail("a current disk is taken for an old one", this + ", logs " + started.oldLogs());
     }
 
     private NodeSettings settings() {
@@ -148,8 +161,9 @@ public final class Machine {
         cluster.world.after(100 * World.MS, this::start);
     }
 
-    /** @param powerLost whether peers meet silence, rather than closed connections */
+    /** @param powerLost whether the machine reboots, so that its anchors are gone, and peers meet silence rather than closed connections */
     public void crash(boolean powerLost) {
+        if (powerLost) anchors = new MemoryAnchors();
         if (node == null || process == null) return;
         process.kill(powerLost);
         disk.crash();
@@ -188,6 +202,8 @@ public final class Machine {
     /** Only while the node is down. */
     public void replaceDisk(SimulatedDisk other) {
         disk = other;
+        if (cluster.keepsAnchors() && anchors.idle().isEmpty())
+            cluster.world.count("anchors: a reboot hides an old disk");
     }
 
     /** Gives it settings of its own, while the node is down. Its disk may then be too small, so the cluster's bound is checked. */

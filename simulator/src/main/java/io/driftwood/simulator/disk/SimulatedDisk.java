@@ -43,6 +43,7 @@ public final class SimulatedDisk {
     private int readErrorPercent;
     private boolean readErrorsAtStart;
     private boolean hasRotted;
+    private boolean hasCopiedFiles;
     private boolean hasCutAnEndRecord;
 
     /** S12. The files of the record of a log's end whose latest write holds a copy of a batch, and has not succeeded. */
@@ -76,6 +77,7 @@ public final class SimulatedDisk {
     public SimulatedDisk copy() {
         var copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.hasCopiedFiles = true;
         copy.hasRotted = hasRotted;
         copy.hasCutAnEndRecord = hasCutAnEndRecord;
         copy.roomBytes = roomBytes;
@@ -97,6 +99,11 @@ public final class SimulatedDisk {
         files.clear();
     }
 
+    /** Whether it may ever have lacked something that had been synced. */
+    public boolean mayHaveGoneBack() {
+        return hasCopiedFiles || hasRotted;
+    }
+
     /** How many logs it has the files of. */
     public int logs() {
         return files.keySet().stream().mapToInt(DiskPart::numberOf).max().orElse(0) + 1;
@@ -113,6 +120,7 @@ public final class SimulatedDisk {
         from.files.forEach((name, file) -> {
             if (DiskPart.numberOf(name) == number) files.put(name, file.copy());
         });
+        hasCopiedFiles = true;
         hasRotted |= from.hasRotted;
         hasCutAnEndRecord |= from.hasCutAnEndRecord || !from.unfinishedCopies.isEmpty();
     }

@@ -12,10 +12,12 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs of faults that a storm is too short or too polite to make. Each begins in a cluster that is whole, strikes the
@@ -54,6 +56,40 @@ public final class DiskScenes {
         };
         if (wasPlayed) world.count("fault: " + scene.word());
         cluster.machines().forEach(Machine::start);
+    }
+
+    /** F9. Every node is started on a snapshot, and restarted, with no reboot. Nothing may be served until their own disks are back. */
+    public void startAllOnOldDisks() {
+        List<Machine> all = cluster.machines();
+        if (all.stream().anyMatch(machine -> machine.node() == null)) return;
+        List<SimulatedDisk> snapshots =
+                all.stream().map(machine -> machine.disk().copy()).toList();
+        List<Storage> logs = all.stream()
+                .flatMap(machine -> Objects.requireNonNull(machine.node()).logs().stream())
+                .toList();
+        List<Long> ends = logs.stream().map(Storage::position).toList();
+        world.runFor(random.spread(100 * MS, SECOND));
+        // The snapshot of a log that has not moved is not old, and its groups may rightly go on.
+        if (IntStream.range(0, logs.size())
+                .anyMatch(i -> !logs.get(i).groups().isEmpty() && logs.get(i).durable() <= ends.get(i))) return;
+        world.log("FAULT: every node is started on a snapshot");
+        world.count("anchors: every disk goes back");
+        all.forEach(machine -> machine.crash(false));
+        List<SimulatedDisk> latest = all.stream().map(Machine::disk).toList();
+        for (int i = 0; i < all.size(); i++) all.get(i).replaceDisk(snapshots.get(i));
+        // A first start this short ends with some of its first writes on the disk, and not others.
+        for (long forNs : List.of(random.below(8 * cluster.tuning().diskNs()), random.below(SECOND), 3 * SECOND)) {
+            all.forEach(Machine::start);
+            world.runFor(forNs);
+            if (cluster.map()
+                    .groups()
+                    .anyMatch(group ->
+                            (group.id() == Refs.DIRECTORY || group.open()) && cluster.leaderOf(group.id()) != null))
+                world.fail("old disks are served from, though their machines have not rebooted", cluster.describe());
+            all.forEach(machine -> machine.crash(false));
+        }
+        for (int i = 0; i < all.size(); i++) all.get(i).replaceDisk(latest.get(i));
+        all.forEach(Machine::start);
     }
 
     /** While one disk is refilled, another node starts without its volume. Until it has that back, the shard must refuse. */

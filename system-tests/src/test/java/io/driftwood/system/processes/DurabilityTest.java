@@ -48,7 +48,8 @@ class DurabilityTest extends ClusterCase {
 
     @Test
     void anOldDiskAndALaggardDoNotOutvoteTheMemberThatHasTheWrites() throws IOException {
-        LocalCluster cluster = start(plan(3));
+        Path memory = Files.createDirectory(directory().resolve("memory"));
+        LocalCluster cluster = start(plan(3).nodeOptions("--anchors", memory.toString()));
         Driftwood heap = connect();
         AckedObjects ledger = closing(new AckedObjects(heap)).start();
         Path old = directory().resolve("old");
@@ -64,6 +65,7 @@ class DurabilityTest extends ClusterCase {
         cluster.kill(1);
         LocalCluster.delete(cluster.data(1));
         copy(old, cluster.data(1));
+        LocalCluster.delete(memory); // as a reboot does, or the node would know that its disk is old
         cluster.start(1);
         cluster.resume(2);
 

@@ -14,6 +14,7 @@ import io.driftwood.client.NoTicketException;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.system.Commands;
 import java.io.IOException;
@@ -148,6 +149,48 @@ class RestoreTest extends ClusterCase {
         nodes.start("new", 3);
         nodes.awaitWell(4);
         assertHolds(nodes.options(), 3, 4);
+    }
+
+    /** F9. A killed node leaves no seal, so only its machine's memory shows that these copies are old. */
+    @Test
+    void nodesThatAreStartedOnSnapshotsServeNothingAndTheirOwnDisksAndARestoreStillWork() throws IOException {
+        Deployment nodes = deploy(1, 2, 3);
+        write(nodes.options(), 1);
+        backUp(nodes, "monday", 1, 2, 3);
+        nodes.start("old", 1, 2, 3);
+        nodes.awaitWell(3);
+        snapshot(nodes, "noon");
+        nodes.start("old", 1, 2, 3);
+        nodes.awaitWell(3);
+        write(nodes.options(), 2);
+        snapshot(nodes, "latest");
+
+        putBack(nodes, "noon", 1, 2, 3);
+        nodes.start("old", 1, 2, 3);
+        for (int node = 1; node <= 3; node++) nodes.awaitLog(node, "has gone back in time");
+        assertThrows(
+                RefusedException.class, () -> Driftwood.connect(nodes.options().connectTimeout(Duration.ofSeconds(5))));
+        driftwood().succeeds("status --seeds " + nodes.seeds(), "only an operator can make it go on");
+        nodes.kill(1, 2, 3);
+
+        driftwood().succeeds("restore --from monday --to new --cluster new");
+        putBack(nodes, "new", 1, 2, 3);
+        for (int start = 0; start < 2; start++) {
+            nodes.start("new", 1, 2, 3);
+            nodes.awaitWell(3);
+            assertHolds(nodes.options(), 1, 3);
+            nodes.kill(1, 2, 3);
+        }
+
+        putBack(nodes, "latest", 1, 2, 3);
+        nodes.start("old", 1, 2, 3);
+        nodes.awaitWell(3);
+        assertHolds(nodes.options(), 2, 3);
+    }
+
+    private void snapshot(Deployment nodes, String folder) throws IOException {
+        nodes.kill(1, 2, 3);
+        for (int node = 1; node <= 3; node++) copy(nodes.data(node), in(folder, node));
     }
 
     @Test

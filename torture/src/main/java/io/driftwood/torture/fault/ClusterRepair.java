@@ -103,7 +103,11 @@ public final class ClusterRepair {
     }
 
     static boolean isRepaired(Testbed testbed, StatusPoller poller) {
-        return poller.await(status -> isRepaired(testbed, status), 200).isPresent();
+        return isRepairedWithin(testbed, poller, 200);
+    }
+
+    static boolean isRepairedWithin(Testbed testbed, StatusPoller poller, int limitMs) {
+        return poller.await(status -> isRepaired(testbed, status), limitMs).isPresent();
     }
 
     private static boolean isRepaired(Testbed testbed, ClusterStatus status) {

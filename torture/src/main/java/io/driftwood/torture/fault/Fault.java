@@ -11,6 +11,7 @@ import java.util.Optional;
 /** Every kind of fault. Each one undoes itself before it returns, as far as it can be undone. */
 public enum Fault {
     KILL(Target.NODE),
+    REBOOT(Target.NODE),
     CLEAN_RESTART(Target.NODE),
     PAUSE(Target.NODE),
     SLOW_NODE(Target.NODE),
@@ -21,6 +22,7 @@ public enum Fault {
     EMPTY_DISK(Target.DISK),
     OLD_DISK(Target.DISK),
     OLD_DISK_BEHIND_CUT(Target.DISK),
+    OLD_DISKS_ALL(Target.DISK_AND_ALL_NODES),
     DAMAGED_DISK(Target.DISK),
     GONE_FOR_GOOD(Target.DISK),
     GONE_AND_RESTART(Target.DISK_AND_ALL_NODES),
@@ -79,6 +81,7 @@ public enum Fault {
     void inflict(FaultContext context) {
         switch (this) {
             case KILL -> NodeFaults.kill(context);
+            case REBOOT -> NodeFaults.reboot(context);
             case CLEAN_RESTART -> NodeFaults.cleanRestart(context);
             case PAUSE -> NodeFaults.pause(context);
             case SLOW_NODE -> NodeFaults.slow(context);
@@ -89,6 +92,7 @@ public enum Fault {
             case EMPTY_DISK -> NodeFaults.emptyDisk(context);
             case OLD_DISK -> NodeFaults.oldDisk(context);
             case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(context);
+            case OLD_DISKS_ALL -> NodeFaults.oldDisksAll(context);
             case DAMAGED_DISK -> NodeFaults.damagedDisk(context);
             case GONE_FOR_GOOD -> NodeFaults.goneForGood(context);
             case GONE_AND_RESTART -> NodeFaults.goneAndRestart(context);

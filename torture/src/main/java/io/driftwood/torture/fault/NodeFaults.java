@@ -26,6 +26,12 @@ final class NodeFaults {
         context.node().start();
     }
 
+    static void reboot(FaultContext context) {
+        context.node().reboot();
+        context.lastFor(0, 4_000);
+        context.node().start();
+    }
+
     static void cleanRestart(FaultContext context) {
         context.node().stop();
         context.lastFor(0, 2_000);
@@ -64,7 +70,7 @@ final class NodeFaults {
     }
 
     static void powerCut(FaultContext context) {
-        context.node().kill();
+        context.node().reboot();
         context.node().disk().losePower();
         context.lastFor(0, 3_000);
         context.node().start();
@@ -100,12 +106,41 @@ final class NodeFaults {
     static void oldDisk(FaultContext context) {
         copyDisk(context);
         context.lastFor(4_000, 7_000);
+        if (context.random().nextBoolean()) {
+            context.details().add("after a reboot");
+            context.node().reboot();
+        }
         restoreDisk(context);
+    }
+
+    /** Every node is started on a snapshot, with no reboot. Nothing may be answered until their own disks are back. */
+    static void oldDisksAll(FaultContext context) {
+        List<NodeProcess> nodes = context.testbed().nodes();
+        killAtOnce(context);
+        nodes.forEach(node -> node.disk().keepCopy());
+        startAll(context);
+        // The snapshot of a node that has written nothing since is not old.
+        if (!ClusterRepair.isRepairedWithin(context.testbed(), context.poller(), 60_000)) {
+            context.details().add("given up, since the cluster was not whole");
+            return;
+        }
+        context.lastFor(2_000, 4_000);
+        swapAllDisks(context);
+        nodes.forEach(node -> node.awaitRunning(30_000));
+        context.lastFor(8_000, 10_000);
+        swapAllDisks(context);
+    }
+
+    private static void swapAllDisks(FaultContext context) {
+        killAtOnce(context);
+        context.testbed().nodes().forEach(node -> node.disk().swapWithCopy());
+        startAll(context);
     }
 
     /**
      * The case that fools plain Raft. One member falls behind while the victim and a third confirm writes. Then the victim
-     * forgets them, and only it and the one that fell behind can talk: a majority in which nobody has those writes.
+     * forgets them, and only it and the one that fell behind can talk: a majority in which nobody has those writes. It reboots
+     * too, or it would know that its disk is old.
      */
     static void oldDiskBehindCut(FaultContext context) {
         List<NodeProcess> members = context.partners();
@@ -114,7 +149,7 @@ final class NodeFaults {
         context.poller().await(StatusPoller::isWhole, 8_000);
         NetworkFaults.whileCutOff(context, members.get(1 % members.size()), () -> {
             context.lastFor(1_500, 2_500);
-            context.node().kill();
+            context.node().reboot();
         });
         NetworkFaults.whileCutOff(context, members.getLast(), () -> {
             restoreDisk(context);
@@ -185,6 +220,7 @@ final class NodeFaults {
 
     static void powerCutAll(FaultContext context) {
         killAtOnce(context);
+        context.testbed().nodes().forEach(NodeProcess::reboot);
         context.testbed().nodes().forEach(node -> node.disk().losePower());
         startAll(context);
     }

@@ -64,7 +64,7 @@ public final class NodeDisk implements AutoCloseable {
         spoilt = false;
     }
 
-    /** This and the next five are for a node that is not running. */
+    /** This and the next six are for a node that is not running. */
     public void erase() {
         spoilt = true;
         Os.delete(data());
@@ -79,6 +79,15 @@ public final class NodeDisk implements AutoCloseable {
         spoilt = true;
         replaceWith(oldCopy);
         Os.delete(oldCopy);
+    }
+
+    /** Changes places with the copy, so that to do it twice loses nothing. */
+    public void swapWithCopy() {
+        Path takenOut = home.resolve("taken-out");
+        Os.run("cp", "-a", data(), takenOut);
+        replaceWith(oldCopy);
+        Os.delete(oldCopy);
+        Os.run("mv", takenOut, oldCopy);
     }
 
     void replaceWith(Path copy) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeDisk disk;
     private final Path log;
     private final Path clockFile;
+    private final Path anchors = Os.makeDirectory(Path.of("/dev/shm", "torture-" + UUID.randomUUID()));
     private final FaultProxy proxy;
     private final List<String> command;
     private final Supplier<String> clusterName;
@@ -52,7 +54,7 @@ public final class NodeProcess implements AutoCloseable {
         clockFile = logs.resolve(name + ".clock");
         command = new ArrayList<>(nodeCommand);
         command.addAll(List.of("--listen", format(real), "--advertise", address(), "--host", name));
-        command.addAll(List.of("--data", disk.data().toString()));
+        command.addAll(List.of("--data", disk.data().toString(), "--anchors", anchors.toString()));
     }
 
     static String format(InetSocketAddress address) {
@@ -116,6 +118,13 @@ public final class NodeProcess implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Kills it, and empties its machine's memory. So its next start can't tell whether its disk has gone back in time. */
+    public void reboot() {
+        kill();
+        Os.delete(anchors);
+        Os.makeDirectory(anchors);
     }
 
     /** SIGTERM. It must be followed by {@link #stop}. */
@@ -242,5 +251,6 @@ public final class NodeProcess implements AutoCloseable {
         disk.thaw(); // a process that is waiting for a frozen disk can't die
         kill();
         disk.close();
+        Os.delete(anchors);
     }
 }

@@ -1,0 +1,257 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** F9. Nodes are started on snapshots, on machines that have not rebooted. In a cluster of three there is no other witness. */
+class AnchorTest {
+    private static final List<String> NODES = TestCluster.SEEDS;
+
+    private final TestCluster cluster = new TestCluster(1);
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private void form(int loops) {
+        cluster.keepsAnchors = true;
+        cluster.loops = LoopCounts.of(loops);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aClusterWhoseDisksHaveAllGoneBackServesNothingUntilItsOwnAreBack(int loops) {
+        form(loops);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::kill);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, snapshots);
+        for (int start = 0; start < 3; start++) {
+            NODES.forEach(cluster::start);
+            assertNothingIsServed();
+            NODES.forEach(cluster::kill);
+        }
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
+    }
+
+    /** The snapshots' logs have passed the end of the latest disks' by then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsOwnAreGoodAfterARebootOnTheSnapshotsOrAStartThatWasNotRecorded(boolean reboots) {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        cluster.command(AdminCommand.COLLECT, "");
+        cluster.run(100 * MS);
+        NODES.forEach(cluster::kill);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        cluster.run(1000 * MS);
+        NODES.forEach(reboots ? cluster::reboot : cluster::kill);
+        if (!reboots) for (String node : NODES) copyStarts(requireNonNull(snapshots.get(node)), cluster.files(node));
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+    }
+
+    private static void copyStarts(Map<String, byte[]> from, Map<String, byte[]> to) {
+        from.forEach((name, bytes) -> {
+            if (name.startsWith("record-starts")) to.put(name, bytes.clone());
+        });
+    }
+
+    @Test
+    void orUntilItIsSalvaged() {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
+        assertFalse(cluster.salvageWithout().isEmpty());
+        cluster.awaitSettled(3);
+        restartAll();
+    }
+
+    /** The snapshots end exactly where their start did, and the anchors were made after a reboot. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void soDoesOneOnSnapshotsOfStoppedNodesFromEarlierStarts(int startsBetween) {
+        form(1);
+        NODES.forEach(cluster::kill);
+        var snapshots = cluster.snapshots(NODES);
+        for (int start = 0; start <= startsBetween; start++) {
+            NODES.forEach(cluster::start);
+            cluster.awaitSettled(3);
+            NODES.forEach(start < startsBetween ? cluster::reboot : cluster::kill);
+        }
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneOldDiskCatchesUpWhetherOrNotTheOthersRestart(boolean restartsAll) {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        List<String> restarted = restartsAll ? NODES : List.of("n1");
+        restarted.forEach(cluster::kill);
+        cluster.putBack(List.of("n1"), snapshots);
+        restarted.forEach(cluster::start);
+        assertEquals(List.of(0), cluster.node("n1").oldLogs());
+        cluster.awaitSettled(3);
+        restartAll();
+    }
+
+    @Test
+    void aStartThatWroteNothingDoesNotMakeTheDiskOld() {
+        form(1);
+        NODES.forEach(cluster::kill);
+        for (int start = 0; start < 3; start++) {
+            var untouched = cluster.snapshots(NODES);
+            NODES.forEach(cluster::start);
+            assertNoneIsTakenForOld();
+            NODES.forEach(cluster::kill);
+            cluster.putBack(NODES, untouched);
+        }
+    }
+
+    /** It ends before it has written anything, or with only its start recorded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItMakeAnOldDiskPass(boolean isRecorded) {
+        form(1);
+        NODES.forEach(cluster::kill);
+        var snapshots = cluster.snapshots(NODES);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        NODES.forEach(cluster::kill);
+        for (int start = 0; start < 3; start++) {
+            cluster.putBack(NODES, snapshots);
+            NODES.forEach(cluster::start);
+            for (String node : NODES)
+                assertEquals(List.of(0), cluster.node(node).oldLogs());
+            if (isRecorded) cluster.run(100 * MS);
+            NODES.forEach(cluster::kill);
+            if (isRecorded)
+                for (String node : NODES) copyStarts(cluster.files(node), requireNonNull(snapshots.get(node)));
+        }
+    }
+
+    /** The snapshots pass after the reboot, and write past where the latest disks end. */
+    @Test
+    void disksThatAreLaterThanWhatRanSinceARebootAreNotOld() {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::reboot);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
+        restartAll();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+    }
+
+    /** The new cluster has the former one's starts, as a restored one does, and runs on the same machines. */
+    @Test
+    void aClusterThatWasFoundedOnCopiesDoesNotMakeTheOriginalsOld() {
+        form(1);
+        restartAll();
+        NODES.forEach(cluster::reboot);
+        var originals = cluster.snapshots(NODES);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        cluster.salvageWithout();
+        NODES.forEach(cluster::reboot);
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, originals);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+    }
+
+    @Test
+    void aTornAnchorIsNone() {
+        form(1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        NODES.forEach(cluster::kill);
+        for (byte[] anchor : cluster.anchorsOf("n1").idle().values()) anchor[anchor.length - 1] ^= 1;
+        cluster.putBack(NODES, snapshots);
+        assertEquals(List.of(), cluster.start("n1").oldLogs());
+        assertEquals(List.of(0), cluster.start("n2").oldLogs());
+    }
+
+    @Test
+    void eachLogKeepsOneAnchorOfOnePageHoweverOftenItsNodeStarts() {
+        form(2);
+        for (int start = 0; start < 300; start++) {
+            cluster.kill("n1");
+            cluster.start("n1");
+            cluster.run(10 * MS);
+        }
+        Map<String, byte[]> anchors = cluster.anchorsOf("n1").idle();
+        assertEquals(cluster.node("n1").logs().size(), anchors.size());
+        for (byte[] anchor : anchors.values()) assertTrue(anchor.length <= 4096);
+    }
+
+    private void restartAll() {
+        NODES.forEach(cluster::kill);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
+    }
+
+    private void assertNoneIsTakenForOld() {
+        for (String node : NODES) assertEquals(List.of(), cluster.node(node).oldLogs(), node);
+    }
+
+    private void assertNothingIsServed() {
+        for (int tenths = 0; tenths < 60; tenths++) {
+            cluster.run(100 * MS);
+            for (ServerNode node : cluster.nodes())
+                for (MemberStatus member : node.members()) assertEquals(0, member.leader(), member::toString);
+        }
+        String problem =
+                requireNonNull(cluster.node("n1").member(Refs.DIRECTORY)).problem();
+        assertTrue(problem.contains(FullRestartRecovery.LOST_ITS_DATA), problem);
+    }
+
+    private void write() {
+        cluster.command(AdminCommand.COLLECT, "");
+        cluster.run(1000 * MS);
+    }
+}
