@@ -153,7 +153,7 @@ final class HostedGroups {
         placed = map;
         replication.locate(id -> {
             NodeEntry listed = map.node(id);
-            return listed == null ? null : listed.site();
+            return listed == null ? null : listed.site().domains();
         });
         if (self.holds(Refs.DIRECTORY)) replication.place(Refs.DIRECTORY, Placements.of(map.directoryGroup(), map));
         for (ShardEntry shard : map.shards()) {

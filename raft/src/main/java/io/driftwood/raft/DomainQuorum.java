@@ -2,7 +2,6 @@ package io.driftwood.raft;
 
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.log.RaftLog;
-import io.driftwood.wire.Site;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,7 +45,7 @@ final class DomainQuorum {
     // What the levels were worked out from. Each is replaced when it changes, and never edited.
     private List<Progress> followers = List.of();
     private @Nullable GroupPlacement placement;
-    private @Nullable IntFunction<@Nullable Site> sites;
+    private @Nullable IntFunction<@Nullable List<String>> sites;
 
     /** Null while the map does not say where the group should be. Levels that divide the members alike are here once. */
     private Domains @Nullable [] levels;
@@ -113,15 +112,17 @@ final class DomainQuorum {
         placement = member.placement();
         sites = context.sites().get();
         levels = null;
-        if (placement == null) return;
+        if (placement == null || placement.nodes().isEmpty()) return;
+        List<String> first = sites.apply(placement.nodes().getFirst());
+        if (first == null) return;
         List<Integer> members = Stream.concat(
                         Stream.of(context.node()),
                         current.stream().map(follower -> follower.to().node()))
                 .toList();
         List<Domains> found = new ArrayList<>();
-        for (Site.Level level : Site.Level.values()) {
+        for (int level = 0; level < first.size(); level++) {
             List<@Nullable String> placed = names(placement.nodes(), level);
-            if (placed.isEmpty() || placed.contains(null)) return;
+            if (placed.contains(null)) return;
             if (placed.stream().anyMatch(name -> 2 * Collections.frequency(placed, name) > placed.size())) continue;
             Domains next = Domains.of(names(members, level));
             if (found.stream().noneMatch(other -> Arrays.equals(other.numbers, next.numbers))) found.add(next);
@@ -129,11 +130,11 @@ final class DomainQuorum {
         levels = found.toArray(Domains[]::new);
     }
 
-    private List<@Nullable String> names(List<Integer> nodes, Site.Level level) {
+    private List<@Nullable String> names(List<Integer> nodes, int level) {
         List<@Nullable String> names = new ArrayList<>();
         for (int node : nodes) {
-            Site site = Objects.requireNonNull(sites).apply(node);
-            names.add(site == null ? null : site.domain(level));
+            List<String> site = Objects.requireNonNull(sites).apply(node);
+            names.add(site == null ? null : site.get(level));
         }
         return names;
     }

@@ -10,7 +10,7 @@ import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
-import io.driftwood.wire.Site;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -42,7 +42,7 @@ record RaftContext(
         Packer packer,
         Pledges pledges,
         Outwaited outwaited,
-        Supplier<IntFunction<@Nullable Site>> sites,
+        Supplier<IntFunction<@Nullable List<String>>> sites,
         BooleanSupplier marksFoundings,
         BooleanSupplier savesPackets,
         IntPredicate awaitsWitness) {

@@ -22,7 +22,6 @@ import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Packer;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Site;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.TermCheckReplyMessage;
 import java.util.ArrayList;
@@ -73,7 +72,7 @@ public final class Replication {
     private IntPredicate awaitsWitness = _ -> false;
 
     /** The directory has to serve before there is a map, to make the first. Until then no nodes are known to be apart. */
-    private IntFunction<@Nullable Site> sites = _ -> Site.ofHost("");
+    private IntFunction<@Nullable List<String>> sites = _ -> List.of();
 
     /**
      * Brings back a recovering member for each group in the storage.
@@ -167,8 +166,8 @@ public final class Replication {
         }
     }
 
-    /** R13. Says where each node is, or null for one that the map does not list. Call it again when an answer changes. */
-    public void locate(IntFunction<@Nullable Site> latest) {
+    /** R13. Names each node's failure domains, from the largest, or gives null if the map lacks it. Call it again when they change. */
+    public void locate(IntFunction<@Nullable List<String>> latest) {
         sites = latest;
     }
 

@@ -52,7 +52,7 @@ final class Cluster {
     long jitterNs = 1;
     boolean writing = true;
     GroupPlacement placement;
-    IntFunction<@Nullable Site> sites = node -> Site.ofHost("h" + node);
+    IntFunction<@Nullable List<String>> sites = node -> Site.ofHost("h" + node).domains();
 
     /**
      * The nodes whose disks have been lost since the group was last whole. If it waits for one of them while it is
@@ -93,8 +93,11 @@ final class Cluster {
     }
 
     void locate(IntFunction<@Nullable Site> next) {
-        sites = next;
-        for (TestNode node : nodes) node.deliver(replication -> replication.locate(next));
+        sites = node -> {
+            Site site = next.apply(node);
+            return site == null ? null : site.domains();
+        };
+        for (TestNode node : nodes) node.deliver(replication -> replication.locate(sites));
     }
 
     void isolate(int id) {

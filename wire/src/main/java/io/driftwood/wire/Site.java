@@ -1,6 +1,8 @@
 package io.driftwood.wire;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Where a node is, as its operator has labelled it. Nodes that share a label may fail together.
@@ -43,6 +45,11 @@ public record Site(String zone, String rack, String host) {
                 rack.isEmpty() ? domain(Level.HOST) : "rack " + rack + (zone.isEmpty() ? "" : " of zone " + zone);
             case HOST -> "host " + host;
         };
+    }
+
+    /** Its domain at each level, from the largest. */
+    public List<String> domains() {
+        return Stream.of(Level.values()).map(this::domain).toList();
     }
 
     public void write(Writer out) {
