@@ -70,6 +70,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
 | [Two domains](two-domains.md) | A leader applies an entry only once two hosts, racks or zones have synced it | Overlapping moves could give one host a shard's majority |
+| [Anchors](anchors.md) | A machine's memory says how far each log had got | A node that was started on a snapshot could not tell it from a power cut |
 
 ## The cluster
 
@@ -168,6 +169,8 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |
 | [ZGC's entry barriers](entry-barriers.md) | Collect the Java heap less often, and read round a slow follower | One function took 1.5 ms after each phase; collections halved |
 | [Seeing what goes wrong at scale](seeing-scale.md) | Count relayed routes and waits in line, and give the simulator stalls | The collapse at 400 nodes could only be guessed at |
+| [The planning service in the bench](planning-bench.md) | One load and one audit, for Driftwood and Valkey, with `4171a986` as the baseline | A service written from the manual committed a tenth of what the benchmark did |
+| [A steadier search](steady-search.md) | Walk a staircase of probes, and do not bisect | One bad probe moved the answer by a third |
 
 ## Testing
 
