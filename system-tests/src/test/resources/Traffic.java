@@ -102,10 +102,20 @@ final class Traffic {
             }
             Set<Long> dropped = new HashSet<>();
             for (String[] line : linesOf(lines, "dropped")) dropped.add(Long.parseLong(line[1]));
-            for (long id : dropped) expect("a dead ring is there", false, scope.exists(id));
+            for (long id : dropped) expect("a dead ring is there", false, exists(scope, id));
             for (var made : IntStream.range(0, 5000)
                     .mapToObj(i -> scope.async().allocate(shard(i), Draft.of()))
                     .toList()) expect("an id is used again", false, dropped.contains(made.join().id()));
+        }
+    }
+
+    /** A restored cluster refuses a bare id. This file must also compile on releases that have no other kind, hence the reflection. */
+    private boolean exists(Scope scope, long id) {
+        try {
+            Object whole = Driftwood.class.getMethod("objectId", long.class).invoke(heap, id);
+            return (Boolean) Scope.class.getMethod("exists", whole.getClass()).invoke(scope, whole);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
         }
     }
 
