@@ -27,12 +27,13 @@ pointed to files that were in use. So give it 24 GiB. The usual 2,048 orders hav
 
 ## The figures to start from
 
-All are simulated, on `d0293a16` with these changes alone, with TLS, cycles back to back, and one seed. Each command follows `./driftwood simulate`. The target for the first three is a p99 of 10 ms at 400 nodes.
-They were run at 100, at the same rate for each node, since the machine was crowded.
+All are simulated, on `d0293a16` with these changes alone, with TLS, cycles back to back, and one seed. Each command follows `./driftwood simulate`. The target with stalls, at twice the rate and at 1 ms is a p99 of 10 ms at 400 nodes.
+The last two of those were run only at 100, at the same rate for each node, since the machine was crowded.
 
 | | options | p50 / p99, ms | |
 |---|---|---|---|
 | A stall of 5 ms each second in every process | `--scale 100 --network ordinary --orders 512 --cycles 2 --stalls 5` | 3.3 / 12.8 | Nothing is relayed, and no link waits |
+| The same at 400 nodes | `--scale 400 --network ordinary --orders 256 --cycles 1 --stalls 5 --millis 250` | 3.3 / 14.2 | The busiest node is 96% busy. The run took 18 minutes, with `-Xmx20g` |
 | Twice the rate | `--scale 100 --network ordinary --orders 512 --cycles 1 --rate 4166 --millis 250` | 26.3 / 39.1 | Each planner's one loop is full. No link waits |
 | A round trip of 1 ms | `--scale 100 --network ordinary --orders 512 --cycles 1 --round-trip 1` | 15.0 / 24.2 | Planners relay 90% of their routes, and hold them. Nodes' links wait 0.4 ms if urgent and 16 if not, and the nodes are 91% busy |
 | 1,000 nodes at 833,000 a second | `--scale 1000 --network ordinary --planners 120 --rate 833 --orders 256 --cycles 1 --millis 250` | 3.2 / 6.2 | The planners are 92% busy. A cycle took 813 ms. In the 800 ms before, which had most of that cycle and the rise to the full rate, the p99 was 42 |
