@@ -176,6 +176,8 @@ class ConfigFileTest {
                 "write `a:1,b:2 # \"c:3\"`, and if not, `a:1,b:2,c:3`",
                 () -> read("seeds", "seeds = \"a:1,b:2\"; \"c:3\""));
         refused("`a:1,b:PORT,c:3`", () -> read("seeds", "seeds = a:1; b; c:3"));
+        refused("`a:1,b:PORT,c:3`", () -> read("seeds", "seeds = a:1;b,c:3"));
+        refused("`a:1,b:2,10.0.0.3:PORT,d:4`", () -> read("seeds", "seeds = a:1, b:2; 10.0.0.3, d:4"));
         refused("`a:1,b:2,10.0.0.3:PORT`", () -> read("seeds", "seeds = a:1; b:2; 10.0.0.3"));
         refused("two clusters are named, 'c' and 'd'", () -> read("seeds", "seeds = d@a:1,b:2,c:3"));
     }

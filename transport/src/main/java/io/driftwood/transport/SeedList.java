@@ -94,7 +94,7 @@ public record SeedList(String cluster, List<String> addresses) {
             boolean mayBeAHost = next.size() == 1
                     && next.get(0).matches(".*[\\d.:].*")
                     && (before.contains(";") || words(before).count() == 1);
-            if (mayBeAHost || parts.stream().anyMatch(SeedList::isAllAddresses)) throw unclear(before, text, at);
+            if (mayBeAHost || parts.stream().anyMatch(SeedList::mayBeAList)) throw unclear(before, text, at);
             return before;
         }
         return text;
@@ -108,8 +108,12 @@ public record SeedList(String cluster, List<String> addresses) {
                 + seeds + " # " + rest + "`, and if not, `" + seeds + "," + String.join(",", more.toList()) + "`");
     }
 
-    private static boolean isAllAddresses(String text) {
-        return words(text).findAny().isPresent() && words(text).allMatch(SeedList::hasPort);
+    /** It has an address, and is no sentence: any word without a port stands alone between commas, as a mistyped seed would. */
+    private static boolean mayBeAList(String text) {
+        return words(text).anyMatch(SeedList::hasPort)
+                && Stream.of(text.split(",", -1))
+                        .allMatch(
+                                item -> words(item).count() == 1 || words(item).allMatch(SeedList::hasPort));
     }
 
     private static boolean hasPort(String word) {
