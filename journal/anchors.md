@@ -31,6 +31,19 @@ The same reading showed a wider hole: after a reboot every earlier start was giv
 Now a reach is not raised past where a successor took over, and the record of starts also says where each found the log. Earlier releases ignore those numbers.
 What is left needs that crash, within the first milliseconds, and then a reboot: the latest disk may then count as old. If most of a shard's do, it takes a salvage, which loses nothing.
 
+## What an independent check found
+
+Four kinds of old disk passed with no reboot, and the cluster served old data from them.
+
+| disk | what was done |
+|---|---|
+| **The one that a snapshot had replaced.** Each node in turn ran on a snapshot, caught up, and confirmed writes. Then the latest disks were put back, as the manual said. Their starts' reaches had never moved. | Fixed. The anchor notes when a node that had gone back has caught up, and every earlier start is then old. To condemn the former disk at the first batch would spoil the remedy. To do it for each group would be exact, but needs a list of groups in the anchor. So a node with one stuck group still takes its former disk for current in all of them. |
+| One that an empty disk had stood in for (shown by a test, not on real nodes) | Open. An empty disk names no start. Anchors would have to name their node, and be ordered. |
+| One from the moment before a node went back to 0.1.0 | Open. That release keeps no anchor, and drops the found ends from the record of starts. Nothing then says whether it ran on this disk or on a snapshot. |
+| A directory from `restore`, put back after its cluster had run | Open. A disk with a founding's plan is not judged, and an anchor does not say whose founding it saw. |
+
+No current disk was called old: after kills during starts, a wiped and re-made cluster, exact copies, a change of loops, a restore beside the originals, or a way back to 0.1.0 and forward again.
+
 ## Piling up
 
 Nothing tells a wiped cluster from one whose volume is being swapped, which is the very case that anchors are for. So none is removed because its data directory has gone, or for its age.
@@ -45,4 +58,4 @@ One store of eight bytes to a mapped page for each batch, beside two syncs. A st
 ## Tests
 
 `AnchorTest` has each row above, `AnchorFilesTest` the directory, and `RestoreTest` real processes. In the simulator half of the seeds keep anchors, and a crash that cuts the power erases them. The other half run as before, so unseen old disks are still tested.
-Torture has `reboot` and `old-disks-all`, and the outside check reboots a machine whenever it changes its disk. The planted bugs are `anchor-ignored` for both, `anchor-leads-disk`, `anchor-condemns-latest-disk` and the scripted `old-disk-passes-after-a-crash` and `anchor-of-another-cluster`.
+Torture has `reboot` and `old-disks-all`, and the outside check reboots a machine whenever it changes its disk. The planted bugs are `anchor-ignored` for both, `anchor-leads-disk`, `anchor-condemns-latest-disk` and the scripted `old-disk-passes-after-a-crash`, `swapped-out-disk-stays-current` and `anchor-of-another-cluster`.

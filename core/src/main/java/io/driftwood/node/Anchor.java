@@ -25,18 +25,22 @@ import org.slf4j.LoggerFactory;
  *       so no other node's anchor has it, whatever that node's address or directory.
  *   <li>If the log falls short, its first batch marks every group as an old copy, which is caught up before it counts.
  *   <li>The node puts a new anchor in place of the one that it found, and stores the log's end there after each durable batch.
+ *   <li>Once a node that had gone back has caught up, it confirms writes that its former disk lacks. From then on, every earlier start
+ *       is old, however far its log had got.
  * </ol>
  *
  * An anchor may lag its disk, and never leads it. It never proves a disk current, so without one a node only starts as it would after
  * a reboot. Each start has a reach of its own, so that a disk which was swapped for an old one is still good when it is put back
- * (journal/anchors.md).
+ * before that (journal/anchors.md).
  *
  * @param cluster 0 if the node had none yet. A restored cluster has its backup's starts, and must not be taken for the original
  * @param start the one that made it
  * @param foundEnd where the log ended then
  * @param reaches by start, the oldest first
+ * @param isCatchingUp whether the log had gone back, and its node had not caught up since
  */
-record Anchor(long cluster, int log, long start, long foundEnd, SequencedMap<Long, Long> reaches) {
+record Anchor(
+        long cluster, int log, long start, long foundEnd, SequencedMap<Long, Long> reaches, boolean isCatchingUp) {
     private static final Logger LOG = LoggerFactory.getLogger(Anchor.class);
 
     /** An anchor of another version is none. */
@@ -45,36 +49,59 @@ record Anchor(long cluster, int log, long start, long foundEnd, SequencedMap<Lon
     /** So that an anchor takes one page of memory. */
     private static final int MAX_STARTS = 250;
 
-    // Only the log's end changes. It comes first, where one store writes it whole. The checksum covers all that follows
-    // it.
+    // Only the log's end and the stage change. They come first, where one store writes each whole.
+    // The checksum covers all that follows it.
     private static final int END_AT = 0;
-    private static final int CHECKSUM_AT = 8;
-    private static final int FIXED_AT = 12;
+    private static final int STAGE_AT = 8;
+    private static final int CHECKSUM_AT = 12;
+    private static final int FIXED_AT = 16;
     private static final int HEADER_BYTES = FIXED_AT + 2 * Integer.BYTES + 3 * Long.BYTES;
     private static final int REACH_BYTES = 2 * Long.BYTES;
 
+    // The stages of a log that has gone back. That of any other is 0.
+    private static final int CATCHING_UP = 1;
+    private static final int CAUGHT_UP = 2;
+
     /**
-     * Takes the steps above for each log, before anything has been written to it. Returns the numbers of those that are old.
+     * A node's anchors, while it runs.
+     *
+     * @param oldLogs the numbers of the logs that this start found to be old
+     * @param catchingUp the memory of each anchor that is in that stage
+     */
+    record Held(List<Integer> oldLogs, List<ByteBuffer> catchingUp) {
+        boolean awaitsCatchUp() {
+            return !catchingUp.isEmpty();
+        }
+
+        /** Every member on the node is up to date, so no group can need the disk that it had before. */
+        void caughtUp() {
+            for (ByteBuffer memory : catchingUp) memory.putInt(STAGE_AT, CAUGHT_UP);
+            catchingUp.clear();
+        }
+    }
+
+    /**
+     * Takes the first three steps for each log, before anything has been written to it.
      *
      * @param goesOn whether the logs are to go on as they are. If not, as on a known copy or before a founding, they are not judged,
      *     and to run on them says nothing of the disk that they came from
      */
-    static List<Integer> renew(AnchorStore store, List<Storage> logs, long cluster, long start, boolean goesOn) {
+    static Held renew(AnchorStore store, List<Storage> logs, long cluster, long start, boolean goesOn) {
         SortedMap<String, Anchor> idle = new TreeMap<>();
         store.idle().forEach((name, bytes) -> {
             Anchor anchor = decode(bytes);
             if (anchor != null && (anchor.cluster == cluster || anchor.cluster == 0)) idle.put(name, anchor);
         });
         List<Integer> old = new ArrayList<>();
+        List<ByteBuffer> catchingUp = new ArrayList<>();
         for (int number = 0; number < logs.size(); number++) {
             Storage storage = logs.get(number);
-            var next = new Anchor(cluster, number, start, storage.foundEnd(), new LinkedHashMap<>());
+            var next = new Anchor(cluster, number, start, storage.foundEnd(), new LinkedHashMap<>(), false);
             List<String> replaced = new ArrayList<>();
+            boolean fallsShort = goesOn && next.inherit(idle, storage, replaced);
             // A log that has lost its end is marked as a lost disk, which is graver. A spare one has nothing to mark.
-            boolean isOld = goesOn
-                    && next.inherit(idle, storage, replaced)
-                    && !storage.hasLostItsEnd()
-                    && !storage.groups().isEmpty();
+            boolean isOld =
+                    fallsShort && !storage.hasLostItsEnd() && !storage.groups().isEmpty();
             if (isOld) {
                 old.add(number);
                 markAsOld(storage, start);
@@ -82,7 +109,12 @@ record Anchor(long cluster, int log, long start, long foundEnd, SequencedMap<Lon
             next.reaches.put(start, 0L);
             // An old log stays so until its marks are durable, though this start may be on the disk before them.
             byte[] bytes = next.encode(isOld ? next.foundEnd + 1 : 0);
+            boolean isBehind = fallsShort
+                    || idle.entrySet().stream()
+                            .anyMatch(each -> each.getValue().isCatchingUp && replaced.contains(each.getKey()));
+            if (isBehind) ByteBuffer.wrap(bytes).putInt(STAGE_AT, CATCHING_UP);
             ByteBuffer memory = store.put(Long.toHexString(start) + "-" + number, bytes, replaced);
+            if (isBehind) catchingUp.add(memory);
             storage.afterEachBatch(end -> {
                 if (end > next.foundEnd) memory.putLong(END_AT, end);
             });
@@ -92,7 +124,7 @@ record Anchor(long cluster, int log, long start, long foundEnd, SequencedMap<Lon
                     "This node's disk has gone back in time since it last ran on this machine, as if it were a snapshot."
                             + " Its replicas count as old until others have caught them up."
                             + " See 'Nodes were started on snapshots' in docs/operating/recovery.md");
-        return old;
+        return new Held(old, catchingUp);
     }
 
     /**
@@ -158,12 +190,15 @@ record Anchor(long cluster, int log, long start, long foundEnd, SequencedMap<Lon
                 || in.getInt(CHECKSUM_AT) != checksum(bytes)
                 || in.position(FIXED_AT).getInt() != VERSION) return null;
         int log = in.getInt();
-        var anchor = new Anchor(in.getLong(), log, in.getLong(), in.getLong(), new LinkedHashMap<>());
+        int stage = in.getInt(STAGE_AT);
+        var anchor =
+                new Anchor(in.getLong(), log, in.getLong(), in.getLong(), new LinkedHashMap<>(), stage == CATCHING_UP);
         long end = in.getLong(END_AT);
         while (in.remaining() >= REACH_BYTES) {
             long each = in.getLong();
             long reach = in.getLong();
             if (each == anchor.start) reach = Math.max(reach, end);
+            else if (stage == CAUGHT_UP) reach = Long.MAX_VALUE;
             // That start ended before its first batch, so the log did not pass its end after all.
             else if (end <= anchor.foundEnd && reach == anchor.foundEnd + 1) reach = anchor.foundEnd;
             anchor.reaches.put(each, reach);

@@ -65,7 +65,7 @@ public final class ServerNode implements Actor {
 
     private final NodeContext self;
     private final ClusterMembership membership;
-    private final List<Integer> oldLogs;
+    private final Anchor.Held anchors;
     private @Nullable CopyGate gate;
     private boolean isSwitching;
     private boolean stopping;
@@ -94,7 +94,7 @@ public final class ServerNode implements Actor {
         long cluster = (self.plan != null ? self.plan.map() : self.map()).cluster();
         // A copy that is held back must stay as it is, so that it can still be restored from.
         boolean goesOn = cluster != 0 && self.plan == null && !host.isOnCopy();
-        oldLogs = Anchor.renew(host.anchors(), logs(), cluster, self.incarnation, goesOn);
+        anchors = Anchor.renew(host.anchors(), logs(), cluster, self.incarnation, goesOn);
         self.loops.begin();
     }
 
@@ -166,6 +166,10 @@ public final class ServerNode implements Actor {
         else membership.tick();
         if (membership.readiness.obstacle() != null && ownHealth().ready())
             membership.readiness.ask(membership.coordinator());
+        // F9. A node is ready without a member that is suspended, whose group may yet need the former disk.
+        if (anchors.awaitsCatchUp()
+                && self.loops.views().flatMap(view -> view.members().stream()).allMatch(MemberStatus::caughtUp)
+                && ownHealth().ready()) anchors.caughtUp();
         // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
         if (self.loops.views().anyMatch(LoopView::keepsUnknownFiles)
                 && ownHealth().ready())
@@ -499,7 +503,7 @@ public final class ServerNode implements Actor {
 
     /** F9. The numbers of the logs that it found to have gone back in time. */
     public List<Integer> oldLogs() {
-        return oldLogs;
+        return anchors.oldLogs();
     }
 
     /** By loop. */

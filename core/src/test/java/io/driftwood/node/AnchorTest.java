@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +130,60 @@ class AnchorTest {
         assertEquals(List.of(0), cluster.node("n1").oldLogs());
         cluster.awaitSettled(3);
         restartAll();
+    }
+
+    /** Each has confirmed writes since, which the disk that it left does not have. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDisksThatWereSwappedOutAreOldOnceTheSnapshotsHaveCaughtUp(boolean restartsFirst) {
+        form(restartsFirst ? 3 : 1);
+        var snapshots = cluster.snapshots(NODES);
+        write();
+        Map<String, Map<String, byte[]>> swappedOut = new TreeMap<>();
+        for (String node : NODES) {
+            cluster.kill(node);
+            swappedOut.putAll(cluster.snapshots(List.of(node)));
+            cluster.putBack(List.of(node), snapshots);
+            cluster.start(node);
+            if (restartsFirst) {
+                cluster.run(10 * MS);
+                cluster.kill(node);
+                cluster.start(node);
+            }
+            cluster.awaitSettled(3);
+            write();
+        }
+        restartAll();
+        NODES.forEach(cluster::kill);
+        var latest = cluster.snapshots(NODES);
+        cluster.putBack(NODES, swappedOut);
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, latest);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
+    }
+
+    /** An empty disk names no start, so nothing ties it to the anchor of the one that it stood in for. */
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void soAreThoseThatEmptyDisksHaveStoodInFor() {
+        form(1);
+        Map<String, Map<String, byte[]>> swappedOut = new TreeMap<>();
+        for (String node : NODES) {
+            cluster.kill(node);
+            swappedOut.putAll(cluster.snapshots(List.of(node)));
+            cluster.putBack(List.of(node), Map.of(node, Map.of()));
+            cluster.start(node);
+            cluster.awaitSettled(3);
+            write();
+        }
+        NODES.forEach(cluster::kill);
+        cluster.putBack(NODES, swappedOut);
+        NODES.forEach(cluster::start);
+        assertNothingIsServed();
     }
 
     @Test
