@@ -10,6 +10,7 @@ import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -24,7 +25,7 @@ public final class IndexedOrders {
 
     @Immutable
     @HeapName("Order")
-    record Order(Booking booking, List<Integer> voyages, String customer, int bay) {
+    record Order(Booking booking, List<Integer> voyages, String customer, int bay, Optional<String> note) {
         Order {
             customer = customer.toLowerCase(Locale.ROOT);
         }
@@ -34,25 +35,28 @@ public final class IndexedOrders {
     static final Index<Order, Integer> BY_VOYAGE = Index.ofEach("voyage", Integer.class, Order::voyages);
     static final Index<Order, String> BY_CUSTOMER = Index.of("customer", String.class, Order::customer);
     static final Index<Order, Integer> BY_BAY = Index.of("bay", Integer.class, Order::bay);
+    static final Index<Order, String> BY_NOTE = Index.of("note", String.class, order -> order.note().orElse(null));
 
     static void main(String[] arguments) {
         var ended = CompletableFuture.supplyAsync(IO::readln);
         Duration patience = Duration.ofSeconds(90);
         try (Driftwood heap = Driftwood.connect(Options.seeds(arguments[0]).connectTimeout(patience).deadline(patience))) {
             Schema schema = Schema.declare(heap, Order.class);
-            var orders = HeapMap.open(schema, arguments[1], Integer.class, Order.class, BY_PORT, BY_VOYAGE, BY_CUSTOMER, BY_BAY);
+            var orders = HeapMap.open(schema, arguments[1], Integer.class, Order.class, BY_PORT, BY_VOYAGE, BY_CUSTOMER, BY_BAY, BY_NOTE);
             Random random = new Random(1);
             for (int step = 0; step < 100 || !ended.isDone(); step++) {
                 try (TypedScope scope = schema.scope()) {
                     int key = random.nextInt(200);
                     int n = random.nextInt(5);
+                    Optional<String> note = n == 0 ? Optional.empty() : Optional.of("N" + n);
                     if (random.nextInt(5) == 0) orders.remove(scope, key);
-                    else orders.put(scope, key, new Order(new Booking("P" + n), List.of(n, key % 7), "C" + key % 5, n));
+                    else orders.put(scope, key, new Order(new Booking("P" + n), List.of(n, key % 7), "C" + key % 5, n, note));
                     if (step % 10 > 0) continue;
                     compare(scope, orders, BY_PORT, "P" + n, order -> order.booking().port().equals("P" + n));
                     compare(scope, orders, BY_VOYAGE, n, order -> order.voyages().contains(n));
                     compare(scope, orders, BY_CUSTOMER, "c" + n, order -> order.customer().equals("c" + n));
                     compare(scope, orders, BY_BAY, n, order -> order.bay() == n);
+                    compare(scope, orders, BY_NOTE, "N" + n, order -> order.note().equals(Optional.of("N" + n)));
                     if (step == 50) System.out.println("writing");
                 }
             }

@@ -163,6 +163,26 @@ class IndexPathsTest extends IndexCase {
         assertEquals(1, program.scope().raw().read(program.map().ref()).refCount());
     }
 
+    sealed interface Stop permits Quay, Anchorage {}
+
+    record Quay(String port) implements Stop {}
+
+    record Anchorage(int depth) implements Stop {}
+
+    @Immutable
+    record Call(Stop stop) {}
+
+    @Test
+    void aKeyMustBeOneOfTheRecordsOfASealedInterface() {
+        Index<Call, Quay> byQuay = Index.on("quay", Quay.class, "stop");
+        Program<Call> program = open(Call.class, byQuay);
+        program.put("a", new Call(new Quay("Hull")));
+        program.put("b", new Call(new Anchorage(9)));
+        assertEquals(List.of("a"), program.within(byQuay, Range.all()));
+        Schema.declare(heap, Leg.class);
+        assertRefused("and not record", () -> open(Call.class, Index.on("leg", Leg.class, "stop")));
+    }
+
     /** These are stored formats. */
     @Test
     void theHeaderSaysWhichFormItsEntriesHaveUnlessEveryReleaseCanKeepThem() {

@@ -1,6 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.typed.StoredRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,9 +33,14 @@ record IndexDeclaration(String name, @Nullable String from, String keys) {
     private static final String FUNCTION = "?";
     private static final Pattern FORM = Pattern.compile("(\\S+)(?: from (\\S+))? by (.*)", Pattern.DOTALL);
 
-    /** Before paths are in force it gives a legacy index, which the last release's programs can keep up with their functions. */
-    static IndexDeclaration of(Index<?, ?> index, int protocol) {
+    /**
+     * Before paths are in force it gives a legacy index, which the last release's programs can keep up with their functions.
+     *
+     * @param values a specimen. Those programs can't take a key from a component of it that is an {@code Optional}
+     */
+    static IndexDeclaration of(Index<?, ?> index, StoredRecord values, int protocol) {
         String from = index.isDerived ? null : index.path.component();
+        if (from != null && protocol < PATHS_SINCE_PROTOCOL && values.isOptional(from)) from = null;
         if (from == null && protocol >= PATHS_SINCE_PROTOCOL)
             from = VALUES + (index.isDerived ? DERIVED : "") + index.path;
         return new IndexDeclaration(index.name, from == null ? FUNCTION : from, index.codec.declaration());

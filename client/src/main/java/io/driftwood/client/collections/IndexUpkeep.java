@@ -160,7 +160,7 @@ final class IndexUpkeep {
                 tx.create(
                         Place.anywhere(),
                         TreeNode.draft(Parts.INDEX_NODE, Indexes.BUILDING, Keys.FIRST, List.of(), Keys.END)));
-        tx.setBytes(header, field, IndexDeclaration.of(index, heap.protocol()).toBytes());
+        tx.setBytes(header, field, indexes.declarationOf(index).toBytes());
     }
 
     /** It throws before the leaf has the index's bit, so a value that the index can't take can still be removed or replaced. */

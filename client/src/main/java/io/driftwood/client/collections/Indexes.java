@@ -147,6 +147,12 @@ final class Indexes implements AutoCloseable {
         });
     }
 
+    /** For one whose types have been checked. */
+    IndexDeclaration declarationOf(Index<?, ?> index) {
+        return IndexDeclaration.of(
+                index, records.specimen(typeName), schema.heap().protocol());
+    }
+
     /** B7. A drop may not reach all the leaves of a damaged index, so after a loss only the header can tell. A transaction validates that. */
     private boolean hasLeftHeader(Context caller, Stored index) {
         if (!schema.heap().hasHadLoss()) return false;

@@ -55,9 +55,13 @@ public final class StoredRecords {
                             .reduce(List.of(), (one, other) -> one.size() > other.size() ? one : other));
         }
 
+        List<String> recordsOf(String sealed) {
+            return new Spelling(entries).recordsOf(sealed);
+        }
+
         /** A sealed interface's has the components of all its records. */
         StoredRecord specimen(String type) {
-            List<Component> all = Stream.concat(Stream.of(type), new Spelling(entries).recordsOf(type).stream())
+            List<Component> all = Stream.concat(Stream.of(type), recordsOf(type).stream())
                     .distinct()
                     .flatMap(record -> named(record).stream())
                     .toList();

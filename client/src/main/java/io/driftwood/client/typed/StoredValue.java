@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * throws {@link DeclarationException} if the heap has declared it with another kind of type.
  */
 public final class StoredValue {
-    private static final String OPTIONAL = "Optional<";
+    static final String OPTIONAL = "Optional<";
     private static final String RECORD = "record ";
     private static final String SEALED = "sealed ";
     private static final String ENTRY = "Entry<";
@@ -107,6 +107,9 @@ public final class StoredValue {
     /** Null also if that record is one of a sealed interface's, and this holds another of them. */
     public @Nullable StoredRecord record(String name) {
         if (!type.startsWith(SEALED) && !type.equals(RECORD + name)) throw isNo(RECORD + name);
+        if (isSpecimen
+                && type.startsWith(SEALED)
+                && !lines.recordsOf(Component.nameIn(type)).contains(name)) throw isNo(RECORD + name);
         StoredRecord held = isSpecimen ? lines.specimen(name) : record();
         return held != null && held.toString().equals(name) ? held : null;
     }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,13 +49,14 @@ class IndexUpgradeTest extends ClusterCase {
     private static final Index<Order, Integer> BY_VOYAGE = Index.ofEach("voyage", Integer.class, Order::voyages);
     private static final Index<Order, String> BY_CUSTOMER = Index.of("customer", String.class, Order::customer);
     private static final Index<Order, Integer> BY_BAY = Index.of("bay", Integer.class, Order::bay);
+    private static final Index<Order, String> BY_NOTE = Index.on("note", String.class, "note");
 
     @HeapName("Booking")
     record Booking(String port) {}
 
     @Immutable
     @HeapName("Order")
-    record Order(Booking booking, List<Integer> voyages, String customer, int bay) {
+    record Order(Booking booking, List<Integer> voyages, String customer, int bay, Optional<String> note) {
         Order {
             customer = customer.toLowerCase(Locale.ROOT);
         }
@@ -86,7 +88,7 @@ class IndexUpgradeTest extends ClusterCase {
             nodes.awaitWell(3);
             awaitProgress(load);
         }
-        commands.succeeds("get orders", "Legacy indexes: port, voyage, customer.");
+        commands.succeeds("get orders", "Legacy indexes: port, voyage, customer, note.");
         end(earlier);
         commands.succeeds("finish-upgrade");
         await("the program to hear of it", () -> schema.heap().protocol() > 10);
@@ -98,7 +100,8 @@ class IndexUpgradeTest extends ClusterCase {
                         "bay from bay by Integer",
                         "port from values:booking.port by String",
                         "voyage from values:voyages[] by Integer",
-                        "customer from customer by String"),
+                        "customer from customer by String",
+                        "note from note by String"),
                 indexesOf(schema, running));
         assertFalse(commands.succeeds("get orders").contains("Legacy"));
         HeapMap.open(schema, "orders", Integer.class, Order.class).put(schema.scope(), -1, order(1, 1));
@@ -125,7 +128,8 @@ class IndexUpgradeTest extends ClusterCase {
 
         // A path that is not the lambda gives no wrong entry, and removes none.
         Index<Order, String> wrong = Index.of("port", String.class, Order::customer);
-        var mistaken = HeapMap.open(schema, "made later", Integer.class, Order.class, wrong, BY_VOYAGE, BY_CUSTOMER);
+        var mistaken =
+                HeapMap.open(schema, "made later", Integer.class, Order.class, wrong, BY_VOYAGE, BY_CUSTOMER, BY_NOTE);
         assertThrows(
                 DeclarationException.class,
                 () -> mistaken.find(schema.scope(), wrong, "P1").toList());
@@ -133,11 +137,11 @@ class IndexUpgradeTest extends ClusterCase {
     }
 
     private static HeapMap<Integer, Order> open(Schema schema, String name) {
-        return HeapMap.open(schema, name, Integer.class, Order.class, BY_PORT, BY_VOYAGE, BY_CUSTOMER, BY_BAY);
+        return HeapMap.open(schema, name, Integer.class, Order.class, BY_PORT, BY_VOYAGE, BY_CUSTOMER, BY_BAY, BY_NOTE);
     }
 
     private static Order order(int key, int n) {
-        return new Order(new Booking("P" + n), List.of(key % 5, n, n + 1), "C" + n, key % 5);
+        return new Order(new Booking("P" + n), List.of(key % 5, n, n + 1), "C" + n, key % 5, Optional.of("N" + n));
     }
 
     private static List<String> indexesOf(Schema schema, HeapMap<?, ?> map) {
@@ -160,6 +164,7 @@ class IndexUpgradeTest extends ClusterCase {
                     case 2 -> compare(scope, orders, BY_VOYAGE, n, it -> it.voyages.contains(n));
                     case 4 -> compare(scope, orders, BY_CUSTOMER, "c" + n, it -> it.customer.equals("c" + n));
                     case 6 -> compare(scope, orders, BY_BAY, n, it -> it.bay == n);
+                    case 7 -> compare(scope, orders, BY_NOTE, "N" + n, it -> it.note.equals(Optional.of("N" + n)));
                     default -> {}
                 }
             }
