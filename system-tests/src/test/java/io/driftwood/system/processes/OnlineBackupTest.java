@@ -1,7 +1,9 @@
 package io.driftwood.system.processes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,11 +20,14 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.embedded.OpenBackup;
 import io.driftwood.system.Commands;
+import io.driftwood.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -291,5 +296,28 @@ class OnlineBackupTest extends ClusterCase {
                                 "\"sent\":\"1970-01-01T00:00:00Z\",\"due\":[\"2027-01-09\"],\"term\":\"PT2H\"",
                                 "\"sum\":100.00,\"count\":1" + "0".repeat(30) + ",\"grade\":\"x\"",
                                 "\"name\":\"Kiel\""));
+    }
+
+    @Immutable
+    record Order(List<Integer> voyages) {}
+
+    @Test
+    @KnownBug("legacy-index-in-a-backup")
+    void aMapOpensWithALegacyIndexThatHadNotBeenReplaced() {
+        start(plan(3)).awaitSettled(PATIENCE);
+        Index<Order, Integer> byVoyage = Index.ofEach("voyage", Integer.class, Order::voyages);
+        Schema live = Schema.declare(connect(), Order.class);
+        try (TypedScope scope = live.in(live.heap().scope(PATIENCE));
+                var orders = HeapMap.open(live, "orders", Integer.class, Order.class, byVoyage)) {
+            orders.put(scope, 1, new Order(List.of(7)));
+            // As release 0.1.0 would have declared it.
+            scope.raw().setBytes(orders.ref(), 1, "voyage from ? by Integer".getBytes(UTF_8));
+        }
+        driftwood().succeeds("backup --dir cluster --to monday");
+        try (OpenBackup backup = OpenBackup.open(directory().resolve("monday"))) {
+            Schema schema = Schema.declare(backup.heap(), Order.class);
+            var orders = assertDoesNotThrow(() -> HeapMap.open(schema, "orders", Integer.class, Order.class, byVoyage));
+            assertEquals(1, orders.find(schema.scope(), byVoyage, 7).count());
+        }
     }
 }
