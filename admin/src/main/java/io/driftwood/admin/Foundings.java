@@ -143,7 +143,7 @@ public final class Foundings {
             faults.add("a split or a merge is half done in " + Units.count(damaged.brokenParts(), "part"));
         if (damaged.lostValues() > 0) faults.add("it has " + Units.count(damaged.lostValues(), "lost value"));
         if (!damaged.doubtfulIndexes().isEmpty())
-            faults.add("these indexes may be wrong, and should be dropped and built again: "
+            faults.add("these indexes may be wrong, and are built again when a program opens the map with them: "
                     + Table.printable(String.join(", ", damaged.doubtfulIndexes())));
         return "The collection \"" + Table.printable(damaged.root()) + "\" is damaged: " + String.join("; ", faults)
                 + ".";

@@ -37,7 +37,8 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterPlan plan;
     private final ClusterDirectory home;
     private final String name;
-    private volatile Operator operator;
+    private Operator operator;
+    private String operatorsSeeds;
     /** Those that should be running, so that one that dies by itself is noticed. */
     private final Set<Integer> started = ConcurrentHashMap.newKeySet();
 
@@ -55,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
         name = home.prepare(seeds());
         if (plan.tls && !isSecured())
             Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Certificates.FOR_EVER);
+        operatorsSeeds = namedSeeds();
         operator = connect();
     }
 
@@ -128,8 +130,6 @@ public final class LocalCluster implements AutoCloseable {
         if (others.isEmpty()
                 || others.contains(ClusterOptions.readSeeds(plan.directory).cluster())) return;
         home.noteSalvage(others.getFirst());
-        operator.close();
-        operator = connect();
     }
 
     /** Notes the name that a salvage has given to the cluster in a directory. */
@@ -356,12 +356,19 @@ public final class LocalCluster implements AutoCloseable {
         node(number).proxy.signal("CONT");
     }
 
-    public Operator operator() {
+    /** A client never takes another cluster's map, so after a salvage this is a new one. */
+    public synchronized Operator operator() {
+        String seeds = namedSeeds();
+        if (!seeds.equals(operatorsSeeds)) {
+            operator.close();
+            operatorsSeeds = seeds;
+            operator = connect();
+        }
         return operator;
     }
 
     public ClusterStatus status() {
-        return operator.status();
+        return operator().status();
     }
 
     /** Waits until every running node has been heard from since this call, and every group is as it should be. */
