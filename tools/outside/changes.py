@@ -38,6 +38,29 @@ class Upgrades(Nemesis):
         self.notes["also"] = "D8 D47"
         self._command("finish-upgrade")
 
+    def upgrade_from_a_release(self):
+        """The manual's steps, with the earlier release itself. Programs of both write meanwhile. Every node is killed, goes back, and comes again."""
+        rig, later, self.notes["also"] = self.rig, f"{self.rig.home}/build", "D47 D74"
+        with self._expect("no failure", "G13 D47"):
+            rig.release, box = later, self.programs[1]
+            rig.stop(box.process)
+            rig.start_load(box)
+            self._restart_on(later, *self.dice.sample(self.nodes, len(self.nodes)))
+            self._require(not self._finish_with(later), "D47", "an upgrade was finished while programs were on the earlier release")
+        for release in rig.earlier, later:
+            rig.kill(*self.nodes)
+            for node in self.nodes:
+                node.release = release
+            rig.start(*self.nodes)
+            rig.await_whole()
+            time.sleep(3)
+        with self._expect("no failure", "G13 D47"):
+            self._restart_programs_on(later)
+            self._command("finish-upgrade")
+            del rig.salvaged_as[rig.name]
+            self._restart_programs_on(later)
+        self._require(rig.command("status", release=rig.earlier).returncode != 0, "D47", "the earlier release was admitted after the upgrade")
+
     def _next_release(self):
         """A copy of this release, which also speaks one more version of the protocol."""
         rig, jdk = self.rig, os.environ["JAVA_HOME"] + "/bin"

@@ -1,5 +1,5 @@
 """The steps that docs/operating/ gives an operator, each in one place. When the manual changes, change them here."""
-import os, re, shutil, subprocess, time
+import json, os, re, shutil, subprocess, time
 import power
 
 GRACE = 20
@@ -10,6 +10,7 @@ def node_options(rig, node):
     """What a node is started with, the first time and every other."""
     settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "anchors": node.anchors, "grace": f"{GRACE}s",
                 "http": f"{node.ip}:{HTTP_PORT}", "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m"}
+    if node.release == rig.earlier: del settings["anchors"]
     if node.zone: settings["zone"] = node.zone
     # The number of shards would otherwise follow that of the loops.
     if rig.loops: settings.update({"loops": rig.draw_loops(), "shards-per-node": 1})
@@ -23,6 +24,8 @@ def found(rig):
     rig.start(*rig.nodes)
     done = rig.command("init", f"--cluster={rig.name}", "--wait=90s")
     if done.returncode: raise RuntimeError(f"the cluster was not founded: {done.stdout}")
+    # Nodes of 0.1.0 don't tell their name, so it is called by its id until the upgrade is finished.
+    if rig.earlier: rig.salvaged_as[rig.name] = str(json.loads(rig.command("status", "--json").stdout)["cluster"])
 
 
 def make_credentials(rig, directory):
@@ -62,7 +65,7 @@ def restore(rig):
     for node in rig.nodes:
         shutil.rmtree(node.data)
         os.rename(f"{restored}/{os.path.basename(node.data)}", node.data)
-        power.forget(node)
+        power.forget(node, reboots=False)
     os.rmdir(restored)
     shutil.rmtree(backup)
     rig.start(*rig.nodes)
@@ -106,12 +109,12 @@ def recover_without(rig, gone, wait):
     return rig.command("recover", "--gone=" + ",".join(map(str, gone)), "--force", f"--wait={wait}")
 
 
-def salvage(rig, name, absent, wait="60s"):
-    """Takes addresses, and accepts any loss that the command names. It says that the absent have stopped, and ends the hold. Whether it has finished."""
+def salvage(rig, name, absent, wait="60s", releases=True):
+    """Takes addresses, and accepts any loss that the command names. It says that the absent have stopped, and may end the hold. Whether it has finished."""
     words = ["salvage", f"--cluster={name}", f"--wait={wait}"] + [f"--without={address}" for address in absent]
     asked = re.findall(r"(--accept-loss|--stopped) ([\d,]*\d)", rig.command(*words).stdout)
     done = rig.command(*words, "--force", *[f"{option}={ids}" for option, ids in asked])
-    if done.returncode == 0 and "release-held" in done.stdout: done = rig.command("release-held", "--force")
+    if releases and done.returncode == 0 and "release-held" in done.stdout: done = rig.command("release-held", "--force", cluster=name)
     return done.returncode == 0
 
 

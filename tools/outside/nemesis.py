@@ -17,6 +17,15 @@ class Nemesis:
         self.rig, self.dice, self.nodes, self.programs, self.notes = rig, random.Random(seed), rig.nodes, rig.programs, {}
         self.added, self.spare_box = len(self.nodes), None
 
+    def check_anchors(self):
+        """After every fault. Those that put a node on an old disk with no reboot have asked already."""
+        wrongly = [node.number for node in self.rig.newly_called_old()]
+        self._require(not wrongly, "D73", f"a disk that was current was called old, on nodes {wrongly}")
+
+    def _keepsake(self, step):
+        """See Keepsakes.java."""
+        self.rig.stop(self.rig.run(step), seconds=120)
+
     def _hold(self, low=2, high=6):
         time.sleep(self.dice.uniform(low, high))
 
@@ -189,18 +198,18 @@ class Nemesis:
             self.rig.start(dead)
             self._retire(spare)
 
-    def _salvage(self, absent, meanwhile=lambda: None):
+    def _salvage(self, absent, meanwhile=lambda: None, releases=True):
         """The programs are of the old cluster, so they are killed, and the monitor with them. The caller starts them again."""
         self.rig.kill(*self.programs)
         self.rig.monitor.kill()
         self.rig.monitor.wait()
         self.notes["salvaged"], self.rig.salvages = True, self.rig.salvages + 1
         name, addresses = f"{self.rig.name}-{self.rig.salvages}", [node.address for node in absent]
-        first = threading.Thread(target=manual.salvage, args=(self.rig, name, addresses, "15s"))
+        first = threading.Thread(target=manual.salvage, args=(self.rig, name, addresses, "15s", releases))
         first.start()
         meanwhile()
         first.join()
-        if not any(manual.salvage(self.rig, name, addresses) for _ in range(3)): raise Stuck("salvage has not finished in three more tries")
+        if not any(manual.salvage(self.rig, name, addresses, releases=releases) for _ in range(3)): raise Stuck("salvage has not finished in three more tries")
         self.rig.salvaged_as[self.rig.name] = name
 
     def _retire(self, *nodes):

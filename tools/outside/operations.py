@@ -151,6 +151,28 @@ class Operations(Nemesis):
             self._add_node()
         self.rig.start_programs()
 
+    def salvage_that_holds(self):
+        """Two of a shard's nodes are destroyed, seconds apart. An old ring that loses its root must outlast cycles and a power cut, until it is released."""
+        rig, gone = self.rig, self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
+        self._keepsake("keep")
+        for node in gone:
+            self._remove_node(node)
+            time.sleep(4)
+        former = rig.present_name()
+        self._salvage(gone, releases=False)
+        self._require(rig.command("status", cluster=former).returncode != 0, "D51", "a salvaged cluster answered to its former name")
+        rig.start_programs()
+        rig.hurry(True)
+        self._keepsake("orphan")
+        self._cut_power()
+        self._restart(self.nodes)
+        for _ in gone:
+            self._add_node()
+        rig.await_whole()
+        self._keepsake("held")
+        self._command("release-held", "--force")
+        self._keepsake("released")
+
     def _cut_a_recovery_short(self, gone):
         """To repeat the command must be enough, unless the power cut has torn a last write. A group that asks for more gets it, so that the run can go on."""
         new = [self._add_node() for _ in gone]
@@ -254,9 +276,14 @@ class Operations(Nemesis):
         self._hold(4, 6)
 
     def restore(self):
+        """The restored cluster must refuse the old one's name and ids."""
+        former = self.rig.present_name()
+        self._keepsake("keep")
         self._go_on_from_a_backup()
         self.rig.stop_everything()
         self._restore()
+        self._keepsake("foreign")
+        self._require(self.rig.command("status", cluster=former).returncode != 0, "D51", "a restored cluster answered to its former name")
 
     def exit_after_a_restore(self):
         """Programs that were giving up receives are left running. Their cluster is gone, so they must not wait for it. One's handler of uncaught exceptions exits."""

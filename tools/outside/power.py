@@ -2,9 +2,9 @@
 import os, shutil, struct
 
 
-def forget(node):
-    """The machine reboots. Its directory is taken to be synced as it stands, and it has no anchors left to show that that is old."""
-    for memory in node.unsynced, node.anchors:
+def forget(node, reboots=True):
+    """Its directory is taken to be synced as it stands. If the machine reboots, it has no anchors left to show that that is old."""
+    for memory in [node.unsynced] + [node.anchors] * reboots:
         shutil.rmtree(memory, ignore_errors=True)
         os.mkdir(memory)
 

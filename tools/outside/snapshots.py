@@ -34,8 +34,8 @@ class Snapshots(Nemesis):
         self._mend()
         self.rig.start_programs()
 
-    def _go_back(self, nodes):
-        """It leaves the nodes stopped and their machines rebooted, on disks that are some seconds old."""
+    def _go_back(self, nodes, reboots=True):
+        """It leaves the nodes stopped, on disks that are some seconds old."""
         for node in nodes:
             node.pause()
         time.sleep(0.1)
@@ -50,9 +50,9 @@ class Snapshots(Nemesis):
         for node in nodes:
             shutil.rmtree(node.data + ".latest", ignore_errors=True)
             os.rename(node.data, node.data + ".latest")
-            self._swap_disk(node, node.data + ".snapshot")
+            self._swap_disk(node, node.data + ".snapshot", reboots)
 
-    def _swap_disk(self, node, other):
+    def _swap_disk(self, node, other, reboots=True):
         shutil.rmtree(node.data, ignore_errors=True)
-        power.forget(node)
+        power.forget(node, reboots)
         os.rename(other, node.data)

@@ -29,6 +29,16 @@ def total(id, start, booked, **fields):
     return call(id, "booking", "read", start, start + 1, sums={"booked0": booked}, **fields)
 
 
+class OneHost(Case):
+    def test_it_may_answer_reads_and_confirm_no_write(self):
+        alone = [dict(fault="host_alone_in_a_move", start=0, whole=30, expect=[dict(what="no writes", promises="D71", start=10, end=20)])]
+        write = lambda start, end, outcome="done": call(1, "register", "write", start, end, outcome, write=True, shard=1, w=["register0"])
+        self.passes(write(5, 15), call(2, "register", "read", 16, 17, shard=1, r={"register0": 1}), faults=alone)
+        self.passes(write(15, 25), faults=alone)
+        self.passes(write(12, 15, "refused"), faults=alone)
+        self.breaks("D71", "only one host", write(12, 15), faults=alone)
+
+
 class Adds(Case):
     def test_a_sum_may_reach_its_bounds_and_not_pass_them(self):
         self.passes(add(1, 0, 1, 6), add(2, 2, 3, 4), add(3, 4, 5, -10))
