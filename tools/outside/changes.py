@@ -1,6 +1,7 @@
 """Changes of the release and of the credentials, under load. Those of credentials need --secure."""
 import os, shutil, signal, threading, time
 import manual
+from calls import DEADLINE, S
 from nemesis import Nemesis
 from rig import sh
 
@@ -47,6 +48,8 @@ class Upgrades(Nemesis):
             rig.start_load(box)
             self._restart_on(later, *self.dice.sample(self.nodes, len(self.nodes)))
             self._require(not self._finish_with(later), "D47", "an upgrade was finished while programs were on the earlier release")
+        # The calls that began in that time must have ended before the kills.
+        time.sleep(DEADLINE / S + 1)
         for release in rig.earlier, later:
             rig.kill(*self.nodes)
             for node in self.nodes:

@@ -31,32 +31,38 @@ class Hosts(Nemesis):
         self._retire(down)
 
     def _leave_a_host_alone(self):
-        """One node is down, and its repair is slow. Another is drained to its own host. As that copy ends, every other host is paused."""
+        """One node is drained to its own host. Another goes down, and its repair is slow. As the first copy ends, every other host is paused."""
         rig, self.notes["also"] = self.rig, "D71"
         down, leaving = self.dice.sample(self.nodes[1:], 2)
         repair, successor = self._new_box(down.host), self._new_box(leaving.host)
         repair.zone, successor.zone = down.zone, leaving.zone
-        rig.kill(down)
-        for node in repair, successor:
-            node.throttle(4)
-            self.nodes.append(node)
-            rig.start(node)
-        self._await(lambda: len(rig.status()["nodes"]) == len(self.nodes), 60, "a new node has not joined in a minute")
-        rig.command("drain", leaving.address, "--wait=0s")
         voters = lambda s, shard: {rig.node(s, m["node"]) for m in shard["members"] if m["state"] in ("LEADER", "FOLLOWER")}
-        is_moving = lambda s: any({leaving, successor} <= set(self._members(s, shard)) and len(voters(s, shard)) == 2 for shard in s["shards"])
-        time.sleep(int(rig.settings.get("grace", f"{manual.GRACE}s")[:-1]))
-        self._await(lambda: is_moving(rig.status()), 20)
+        moving = lambda s: [shard for shard in s["shards"] if {leaving, successor} <= set(self._members(s, shard)) and successor not in voters(s, shard)]
+        is_moving = lambda s: any(down not in self._members(s, shard) for shard in moving(s))
+        # A repair comes before any move, so the move must have begun first.
+        self._join_slowly(successor)
+        rig.command("drain", leaving.address, "--wait=0s")
+        self._await(lambda: moving(rig.status()), 20)
+        rig.kill(down)
+        self._join_slowly(repair)
+        self._await(lambda: is_moving(rig.status()), 15)
+        self.notes["moving"] = is_moving(rig.status())
         successor.throttle(0)
         crowded = lambda s: [shard["id"] for shard in s["shards"] if {leaving, successor} <= voters(s, shard)]
-        self._await(lambda: crowded(rig.status()), self.dice.choice([0.3, 3]))
+        self._await(lambda: crowded(rig.status()), 15)
         away = [node for node in self.nodes if node.process and node.host != leaving.host]
         for node in away:
             node.pause()
-        self.notes.update(moving=is_moving(rig.status()), crowded=crowded(rig.status()))
+        self.notes["crowded"] = crowded(rig.status())
         time.sleep(0.1)
         with self._expect("no writes", "D71"):
             time.sleep(5)
         repair.throttle(0)
         rig.seeds = ",".join(node.address for node in self.nodes if node not in (down, leaving))
         return down, leaving, successor, away
+
+    def _join_slowly(self, node):
+        node.throttle(4)
+        self.nodes.append(node)
+        self.rig.start(node)
+        self._await(lambda: len(self.rig.status()["nodes"]) == len(self.nodes), 60, "a new node has not joined in a minute")
