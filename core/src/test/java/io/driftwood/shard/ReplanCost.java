@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -76,11 +77,14 @@ final class ReplanCost implements Loop {
 
     private final long[] refs = new long[ORDERS * PARTS];
     private final Reader in = new Reader();
+    private final CRC32C allSent = new CRC32C();
+    private final boolean hasColdEdges;
     private long chargedToNs;
     private long replans;
     private long cycle;
 
-    private ReplanCost() {
+    private ReplanCost(boolean hasColdEdges) {
+        this.hasColdEdges = hasColdEdges;
         for (int id = 1; id <= SHARDS; id++) nodes.add(new Node(id));
         routes.update(new ClusterMap(
                 1,
@@ -96,10 +100,10 @@ final class ReplanCost implements Loop {
         for (Node node : nodes) node.leader.startLeading();
     }
 
-    /** The argument is how many replans a shard gets in a turn. */
+    /** The argument is how many replans a shard gets in a turn. If "cold" follows, each leg points to any order, not to a terminal. */
     public static void main(String[] arguments) {
         int batch = SHARDS * Integer.parseInt(arguments[0]);
-        ReplanCost cost = new ReplanCost();
+        ReplanCost cost = new ReplanCost(List.of(arguments).contains("cold"));
         cost.load();
         System.out.println("ns for each replan: " + Arrays.toString(Work.values()));
         cost.print("load", ORDERS);
@@ -108,6 +112,9 @@ final class ReplanCost implements Loop {
             for (int i = 0; i < 2; i++) cost.runCycle(batch);
             cost.print("2 cycles", cost.replans - before);
         }
+        // A run is deterministic, so two builds that behave alike print the same.
+        System.out.println("all that was sent: " + cost.allSent.getValue() + ", digests: "
+                + cost.nodes.stream().map(node -> node.follower.digest()).toList());
     }
 
     private void print(String what, long count) {
@@ -233,7 +240,7 @@ final class ReplanCost implements Loop {
         out.i64(ObjectLayout.header(0, REFS[part], 8 - REFS[part], 0) | ObjectLayout.IMMUTABLE);
         out.i64(refs[at + PARENT[part]]);
         for (int child = 1; child < PARTS; child++) if (PARENT[child] == part) out.i64(refs[at + child]);
-        if (REFS[part] == 2) out.i64(terminals[zipf(terminals.length)]);
+        if (REFS[part] == 2) out.i64(hasColdEdges && replans > 0 ? refs[PARTS * random.nextInt(ORDERS)] : terminals[zipf(terminals.length)]);
         for (int field = REFS[part]; field < 8; field++) out.i64(0);
     }
 
@@ -345,6 +352,7 @@ final class ReplanCost implements Loop {
 
         @Override
         public boolean send(byte[] bytes, int offset, int length) {
+            allSent.update(bytes, offset, length);
             Reader sent = new Reader().wrap(bytes, offset, length);
             MessageType type = MessageType.read(sent);
             int group = sent.u16();
