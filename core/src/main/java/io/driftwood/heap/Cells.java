@@ -86,6 +86,33 @@ final class Cells {
         return words.has(Words.BLANK, slot) ? room(slot >>> 6) : NO_ROOM;
     }
 
+    /** The size of the slot's blank, or -1 if it has no blank of this generation. */
+    int sizeIfBlank(int slot, int generation) {
+        long record = words.record(slot >>> 6);
+        long bit = 1L << slot;
+        if ((Memory.getLong(record + Words.BLANK) & bit) == 0) return -1;
+        if ((Memory.getLong(record + Words.WRITTEN) & bit) != 0) return generation(slot) == generation ? size(slot) : -1;
+        return Tags.generation(Memory.getInt(record + Words.TAG)) == generation
+                ? roomIn(Memory.getLong(record + Words.GEOMETRY))
+                : -1;
+    }
+
+    /** The room of a blank in a run, whose cell is yet to be written. For any other slot it is {@link #NO_ROOM}. */
+    int roomIfUnwritten(int slot) {
+        long record = words.record(slot >>> 6);
+        long unwritten = Memory.getLong(record + Words.BLANK) & ~Memory.getLong(record + Words.WRITTEN);
+        return (unwritten & (1L << slot)) == 0 ? NO_ROOM : roomIn(Memory.getLong(record + Words.GEOMETRY));
+    }
+
+    /** As {@link #place}, for such a blank. */
+    long placeUnwritten(int slot) {
+        long record = words.record(slot >>> 6);
+        long cell = cell(Memory.getLong(record + Words.GEOMETRY), slot);
+        Memory.putLong(record + Words.WRITTEN, Memory.getLong(record + Words.WRITTEN) | (1L << slot));
+        Memory.putInt(cell, Tags.generation(Memory.getInt(record + Words.TAG)));
+        return cell + Tags.BYTES;
+    }
+
     /**
      * Brings these slots' cells into the cache, even if they are yet to be filled, and overwrites the array. Each miss has a loop
      * to itself, so that the processor can run far enough ahead to overlap them.
@@ -162,7 +189,11 @@ final class Cells {
 
     /** The size of the objects in this word's run, or {@link #NO_ROOM} if it has none. */
     int room(int word) {
-        int stride = stride(words.get(Words.GEOMETRY, word));
+        return roomIn(words.get(Words.GEOMETRY, word));
+    }
+
+    private static int roomIn(long geometry) {
+        int stride = stride(geometry);
         return stride <= TABLE_STRIDE ? NO_ROOM : stride - Tags.BYTES;
     }
 

@@ -296,10 +296,7 @@ public final class Heap {
 
     /** Whether the reference, which may be any 64 bits, names a blank of this shard. */
     public boolean isBlank(long ref) {
-        int slot = Refs.slot(ref);
-        return (pager == null ? isLocal(ref) : contains(ref))
-                && isBlankAt(slot)
-                && cells.generationIfLive(slot) == Refs.generation(ref);
+        return blankRoom(ref) >= 0;
     }
 
     private boolean isBlankAt(int slot) {
@@ -308,23 +305,26 @@ public final class Heap {
 
     /** The largest image that this blank has claimed room for, or -1 if the reference names no blank of this shard. */
     public int blankRoom(long ref) {
-        return isBlank(ref) ? HeapTally.claim(cells.sizeIfLive(Refs.slot(ref))) - HeapTally.SLOT_BYTES : -1;
+        int slot = Refs.slot(ref);
+        if (!(pager == null ? isLocal(ref) : contains(ref)) || slot >>> 6 >= words()) return -1;
+        int size = cells.sizeIfBlank(slot, Refs.generation(ref));
+        return size < 0 ? -1 : HeapTally.claim(size) - HeapTally.SLOT_BYTES;
     }
 
     /** Gives a blank its image. One that is within its {@link #blankRoom} adds nothing to {@link #bytes}. */
     public void fill(int slot, byte[] image, int at, int size) {
-        if (!isBlankAt(slot)) throw new HeapAccessException("a fill of slot " + slot + ", which is no blank");
         int word = slot >>> 6;
         long bit = 1L << slot;
-        int room = cells.room(word);
-        if (size > room || words.has(Words.WRITTEN, slot) || StoredImages.isBlank(image, at, size)) {
+        int room = word < words() ? cells.roomIfUnwritten(slot) : Cells.NO_ROOM;
+        if (size > room || StoredImages.isBlank(image, at, size)) {
+            if (!isBlankAt(slot)) throw new HeapAccessException("a fill of slot " + slot + ", which is no blank");
             replace(slot, image, at, size);
             return;
         }
         // Nearly every object is made here, on each member, so this does only what a blank in a run needs.
         beforeChange(word, bit, bit);
         tally.fill(word, bit, room);
-        StoredImages.put(cells.place(slot, Tags.generation(words.tag(word)), room), room, image, at, size);
+        StoredImages.put(cells.placeUnwritten(slot), room, image, at, size);
     }
 
     /** Returns the old value. */

@@ -16,7 +16,9 @@ final class Words {
     /** The live slots whose objects are blank. */
     static final int BLANK = 16;
 
-    private static final int TAG = 24;
+    /** See {@link #tag}. */
+    static final int TAG = 24;
+
     private static final int BLOCK = 28;
     private static final int RECORD_BYTES = 32;
 
