@@ -12,13 +12,13 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ public final class Outbox {
 
     private final ShardCollector collector;
     private final LongConsumer endTransit;
-    private final Int2ObjectHashMap<Queue> byDestination = new Int2ObjectHashMap<>();
+    private @Nullable Queue[] byDestination = {};
     /** In the order of their first use, which is the same on every member. */
     private final List<Queue> queues = new ArrayList<>();
 
@@ -127,11 +127,16 @@ public final class Outbox {
         return bytes + (long) DECISION_ROW_BYTES * decisions;
     }
 
+    private @Nullable Queue existingQueue(int destination) {
+        return destination < byDestination.length ? byDestination[destination] : null;
+    }
+
     private Queue queue(int destination) {
-        Queue queue = byDestination.get(destination);
+        Queue queue = existingQueue(destination);
         if (queue == null) {
             queue = new Queue(destination);
-            byDestination.put(destination, queue);
+            if (destination >= byDestination.length) byDestination = Arrays.copyOf(byDestination, destination + 1);
+            byDestination[destination] = queue;
             queues.add(queue);
         }
         return queue;
@@ -267,7 +272,7 @@ public final class Outbox {
      */
     public boolean find(long ref, Reader image) {
         if (bytes == 0 || index == null) return false;
-        Queue queue = byDestination.get(Refs.shard(ref));
+        Queue queue = existingQueue(Refs.shard(ref));
         if (queue == null) return false;
         long position = index.find(ref, queue.end());
         if (position < queue.start || position + OBJECT_HEAD_BYTES > queue.end()) return false;
