@@ -55,16 +55,7 @@ public final class FetchBatch {
     public void addCell(long ref) {
         if (cellCount == MAX_CELLS) return;
         cells[cellCount] = Refs.slot(ref);
-        cellCount += isHere(ref) & isNew(ref);
-    }
-
-    private final long[] recent = new long[256];
-
-    private int isNew(long ref) {
-        int at = (int) ((ref * 0x9E3779B97F4A7C15L) >>> 56);
-        long difference = recent[at] ^ ref;
-        recent[at] = ref;
-        return (int) ((difference | -difference) >>> 63);
+        cellCount += isHere(ref);
     }
 
     /** 1 or 0. Which shard a reference is on is a toss-up, so nothing branches on it. */
