@@ -100,7 +100,11 @@ final class Prefetcher {
     private void addPuts(Reader request) {
         while (request.hasMore() && !batch.isFull()) {
             batch.addCell(request.i64());
-            addImage(request);
+            int at = request.position();
+            int size = ObjectLayout.skip(request);
+            byte[] image = request.array();
+            for (int field = 0, stored = ObjectLayout.refs(Bytes.i64(image, at)); field < stored; field++)
+                batch.addEntry(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
         }
         request.skip(request.remaining());
     }
