@@ -129,18 +129,6 @@ final class Cells {
         fetched += sum;
     }
 
-    void fetchGenerations(long[] each, int count) {
-        for (int i = 0; i < count; i++) {
-            int slot = (int) each[i];
-            long record = words.record(slot >>> 6);
-            long ifWritten = -((Memory.getLong(record + Words.WRITTEN) >>> slot) & 1);
-            each[i] = (cell(Memory.getLong(record + Words.GEOMETRY), slot) & ifWritten) | (record & ~ifWritten);
-        }
-        int sum = 0;
-        for (int i = 0; i < count; i++) sum += Memory.getInt(each[i]);
-        fetched += sum;
-    }
-
     /** Turns slots into {@code | cell | offset of its last int: 7 | is written: 1 |}, where the offset's lowest bit is left out. */
     private void findCells(long[] each, int count) {
         long sum = 0;

@@ -58,14 +58,6 @@ public final class FetchBatch {
         cellCount += isHere(ref);
     }
 
-    private final long[] entries = new long[MAX_CELLS + 1];
-    private int entryCount;
-
-    public void addEntry(long ref) {
-        entries[entryCount] = Refs.slot(ref);
-        entryCount = Math.min(MAX_CELLS, entryCount + isHere(ref));
-    }
-
     /** 1 or 0. Which shard a reference is on is a toss-up, so nothing branches on it. */
     private int isHere(long ref) {
         return heap.localBit(ref) & ((Refs.slot(ref) - heap.slotCount()) >>> 31);
@@ -79,8 +71,6 @@ public final class FetchBatch {
         followed = 0;
         if (cellCount > 0) heap.cells().fetchCells(cells, cellCount);
         cellCount = 0;
-        heap.cells().fetchGenerations(entries, entryCount);
-        entryCount = 0;
         if (added > 0) heap.cells().locate(objects, added);
         fetched = added;
         added = 0;

@@ -100,11 +100,7 @@ final class Prefetcher {
     private void addPuts(Reader request) {
         while (request.hasMore() && !batch.isFull()) {
             batch.addCell(request.i64());
-            int at = request.position();
-            int size = ObjectLayout.skip(request);
-            byte[] image = request.array();
-            for (int field = 0, stored = ObjectLayout.refs(Bytes.i64(image, at)); field < stored; field++)
-                batch.addEntry(Bytes.i64(image, at + ObjectLayout.refOffset(field)));
+            addImage(request);
         }
         request.skip(request.remaining());
     }
