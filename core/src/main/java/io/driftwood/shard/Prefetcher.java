@@ -97,10 +97,14 @@ final class Prefetcher {
         }
     }
 
+    /**
+     * New objects point mostly to each other and to what their commit changes, which are fetched anyway. So their references are not
+     * read here: that costs more than the few misses that it saves (journal/decode-once.md).
+     */
     private void addPuts(Reader request) {
         while (request.hasMore() && !batch.isFull()) {
             batch.addCell(request.i64());
-            addImage(request);
+            ObjectLayout.skip(request);
         }
         request.skip(request.remaining());
     }
