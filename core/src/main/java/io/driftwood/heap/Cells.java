@@ -70,13 +70,9 @@ final class Cells {
 
     /** The generation of the slot's object, or -1 if it has none. */
     int generationIfLive(int slot) {
-        long record = words.record(slot >>> 6);
-        long written = Memory.getLong(record + Words.WRITTEN);
-        if (((written | Memory.getLong(record + Words.BLANK)) & (1L << slot)) == 0) return -1;
-        // New objects point to blanks about as often as to older objects, so nothing branches on which this is.
-        long ifWritten = -((written >>> slot) & 1);
-        long cell = cell(Memory.getLong(record + Words.GEOMETRY), slot);
-        return Tags.generation(Memory.getInt((cell & ifWritten) | ((record + Words.TAG) & ~ifWritten)));
+        long cell = writtenCell(slot);
+        if (cell != 0) return Tags.generation(Memory.getInt(cell));
+        return words.has(Words.BLANK, slot) ? Tags.generation(words.tag(slot >>> 6)) : -1;
     }
 
     /** A free slot looks like a blank. */

@@ -148,13 +148,10 @@ public final class Outbox {
      * @param earlierBytes what the same request is to add first
      */
     boolean hasRoomForObject(int destination, int earlierBytes) {
-        return bytes + earlierBytes < Limit.OUTBOX_BYTES.max()
-                && queue(destination).deliveries.length() + earlierBytes < Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max();
-    }
-
-    /** Whether that is so for every destination. */
-    boolean hasRoomForAnyObject(int earlierBytes) {
-        return bytes + earlierBytes < Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max();
+        int most = Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max() - earlierBytes;
+        return bytes < most
+                || bytes + earlierBytes < Limit.OUTBOX_BYTES.max()
+                        && queue(destination).deliveries.length() < most;
     }
 
     void addObject(long blank, byte[] image, int at, int size) {

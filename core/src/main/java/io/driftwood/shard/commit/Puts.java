@@ -25,7 +25,6 @@ final class Puts {
     private final Mutator mutator;
     private final Peers peers;
     private final Outbox outbox;
-    private final StoredRefs stored;
 
     /** Where each put begins in the request, and after those where the last one ends. */
     private int[] starts = new int[FEW + 1];
@@ -43,20 +42,10 @@ final class Puts {
         this.mutator = parts.mutator();
         this.peers = parts.peers();
         this.outbox = outbox;
-        this.stored = new StoredRefs(heap, mutator);
     }
 
     /** Reads the rest of the request, and changes nothing. */
     void check(Reader in, boolean mayPost) {
-        try {
-            checkEach(in, mayPost);
-        } finally {
-            // These came before whatever else was wrong, so their refusal takes its place.
-            stored.check();
-        }
-    }
-
-    private void checkEach(Reader in, boolean mayPost) {
         int postedBytes = 0;
         while (in.hasMore()) {
             if (count == local.length) makeRoom();
@@ -71,7 +60,7 @@ final class Puts {
                 checkPost(Refs.shard(blank), size, postedBytes);
                 postedBytes += Outbox.OBJECT_HEAD_BYTES + size;
             }
-            stored.add(in.array(), at, size);
+            mutator.checkStorable(in.array(), at);
         }
         starts[count] = in.position();
     }
@@ -99,9 +88,6 @@ final class Puts {
         // X2: a delivery cannot be refused, and no blank has claimed more room than this.
         if (size > ObjectLayout.BLANK_BYTES)
             throw new RequestFailure("an image of " + size + " bytes is too large to post");
-        if (outbox.hasRoomForAnyObject(earlierBytes)) return;
-        // To ask about a destination gives it a queue, which is replicated. A request that has failed already must not.
-        stored.check();
         if (!outbox.hasRoomForObject(destination, earlierBytes)) throw new RequestFailure(Outcome.OUTBOX_FULL);
     }
 
