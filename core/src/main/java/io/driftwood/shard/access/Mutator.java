@@ -36,9 +36,6 @@ public final class Mutator {
     private long overdraftBytes;
     private long blanksMet;
 
-    /** That of the latest object that was asked about. */
-    private long header;
-
     /** An object that is being rewritten, before and after. */
     private Writer before = new Writer();
 
@@ -117,19 +114,13 @@ public final class Mutator {
     /** X12: the same for one who reads only a long, or a key whose lock it checks. */
     public int readableByKey(long ref) {
         int slot = existing(ref);
-        header = heap.header(slot);
-        int type = ObjectLayout.type(header);
+        int type = heap.type(slot);
         checkDelivered(type);
         locks.checkReadableByKey(ref);
         if (isReadable(type)) return slot;
         if (type == ObjectLayout.FORWARDER)
             throw new RequestFailure(Outcome.MOVED, ref, ForwarderLayout.targetOf(heap, ref));
         throw new RequestFailure(Refs.format(ref) + " is part of a channel or a transaction");
-    }
-
-    /** The header of the object whose slot was last given as readable, movable, editable or addable, as it was then. */
-    public long latestHeader() {
-        return header;
     }
 
     /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
@@ -190,12 +181,12 @@ public final class Mutator {
     /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
     private int unfrozen(long ref, int slot) {
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
-        if (ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
+        if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
         return slot;
     }
 
     private int checkMutable(long ref, int slot) {
-        if (ObjectLayout.isImmutable(header)) throw new RequestFailure(Refs.format(ref) + " is immutable");
+        if (ObjectLayout.isImmutable(heap.header(slot))) throw new RequestFailure(Refs.format(ref) + " is immutable");
         return slot;
     }
 

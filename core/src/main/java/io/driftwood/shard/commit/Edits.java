@@ -227,7 +227,7 @@ final class Edits {
     }
 
     private long header() {
-        return staged.isEmpty() ? mutator.latestHeader() : staged.header();
+        return staged.isEmpty() ? heap.header(slot) : staged.header();
     }
 
     private void change(Kind kind, int field, long value) {

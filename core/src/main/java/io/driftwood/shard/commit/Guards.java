@@ -94,7 +94,7 @@ public final class Guards {
         int slot = op == Op.EXPECT_ENTRY || op == Op.EXPECT_LONG
                 ? mutator.readableByKey(object)
                 : mutator.readable(object);
-        long header = mutator.latestHeader();
+        long header = heap.header(slot);
         if (op == Op.EXPECT_LONG && TableLayout.isTable(header)) keyUse = Lock.KeyUse.READ_TAG;
         return switch (op) {
             case EXPECT_REF -> heap.getRef(slot, Shapes.refField(object, header, in)) == references.applyAsLong(in);
