@@ -91,7 +91,8 @@ final class Cells {
         long record = words.record(slot >>> 6);
         long bit = 1L << slot;
         if ((Memory.getLong(record + Words.BLANK) & bit) == 0) return -1;
-        if ((Memory.getLong(record + Words.WRITTEN) & bit) != 0) return generation(slot) == generation ? size(slot) : -1;
+        if ((Memory.getLong(record + Words.WRITTEN) & bit) != 0)
+            return generation(slot) == generation ? size(slot) : -1;
         return Tags.generation(Memory.getInt(record + Words.TAG)) == generation
                 ? roomIn(Memory.getLong(record + Words.GEOMETRY))
                 : -1;

@@ -240,7 +240,11 @@ final class ReplanCost implements Loop {
         out.i64(ObjectLayout.header(0, REFS[part], 8 - REFS[part], 0) | ObjectLayout.IMMUTABLE);
         out.i64(refs[at + PARENT[part]]);
         for (int child = 1; child < PARTS; child++) if (PARENT[child] == part) out.i64(refs[at + child]);
-        if (REFS[part] == 2) out.i64(hasColdEdges && replans > 0 ? refs[PARTS * random.nextInt(ORDERS)] : terminals[zipf(terminals.length)]);
+        if (REFS[part] == 2)
+            out.i64(
+                    hasColdEdges && replans > 0
+                            ? refs[PARTS * random.nextInt(ORDERS)]
+                            : terminals[zipf(terminals.length)]);
         for (int field = REFS[part]; field < 8; field++) out.i64(0);
     }
 
