@@ -12,13 +12,13 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ public final class Outbox {
 
     private final ShardCollector collector;
     private final LongConsumer endTransit;
-    private @Nullable Queue[] byDestination = {};
+    private final Int2ObjectHashMap<Queue> byDestination = new Int2ObjectHashMap<>();
     /** In the order of their first use, which is the same on every member. */
     private final List<Queue> queues = new ArrayList<>();
 
@@ -127,16 +127,11 @@ public final class Outbox {
         return bytes + (long) DECISION_ROW_BYTES * decisions;
     }
 
-    private @Nullable Queue existingQueue(int destination) {
-        return destination < byDestination.length ? byDestination[destination] : null;
-    }
-
     private Queue queue(int destination) {
-        Queue queue = existingQueue(destination);
+        Queue queue = byDestination.get(destination);
         if (queue == null) {
             queue = new Queue(destination);
-            if (destination >= byDestination.length) byDestination = Arrays.copyOf(byDestination, destination + 1);
-            byDestination[destination] = queue;
+            byDestination.put(destination, queue);
             queues.add(queue);
         }
         return queue;
@@ -272,7 +267,7 @@ public final class Outbox {
      */
     public boolean find(long ref, Reader image) {
         if (bytes == 0 || index == null) return false;
-        Queue queue = existingQueue(Refs.shard(ref));
+        Queue queue = byDestination.get(Refs.shard(ref));
         if (queue == null) return false;
         long position = index.find(ref, queue.end());
         if (position < queue.start || position + OBJECT_HEAD_BYTES > queue.end()) return false;
