@@ -38,9 +38,9 @@ final class Neighbor implements ForwardingLink {
     // Kept by Neighbors.
     boolean isInLine;
     boolean isUrgent;
-    long inLineSinceNs;
-    /** For the meter. {@link #inLineSinceNs} is when the loop last flushed, which on an idle one is long before. */
     long joinedLineNs;
+    /** For its last turn. */
+    long waitedNs;
 
     boolean isWatched;
     boolean isDeferring;
@@ -196,7 +196,9 @@ final class Neighbor implements ForwardingLink {
 
     /** Returns whether it has just fallen silent. */
     boolean tick(long usualRoundTripNs, long nowNs) {
-        long patienceNs = Math.max(MIN_PATIENCE_NS, PATIENCE_ROUND_TRIPS * Math.max(answerNs, usualRoundTripNs));
+        // The pong waits in a line much like ours. That grows faster than answers can tell of it.
+        long expectedNs = usualRoundTripNs + Math.min(waitedNs, MAX_SAMPLE_NS);
+        long patienceNs = Math.max(MIN_PATIENCE_NS, PATIENCE_ROUND_TRIPS * Math.max(answerNs, expectedNs));
         boolean fellSilent = !isSilent && unansweredNs(nowNs) > patienceNs;
         isSilent |= fellSilent;
         if (isSilent && nowNs - usedNs > IN_USE_NS) isAwaited = false;

@@ -19,8 +19,11 @@ final class Neighbors {
     /** To wake the loop for each packet would cost as much as the packets. */
     private static final long MIN_WAIT_NS = 300_000;
 
-    /** How much longer frames between nodes may wait than those of programs. Most are deliveries, for which nobody waits. */
-    private static final long BACKGROUND_NS = 20_000_000;
+    /**
+     * While both lines have links, the urgent one takes so many turns for each of the other's. Its wait then depends only on its own
+     * length. Were an old link to go first, a background line of hundreds would become the programs' line too.
+     */
+    private static final int URGENT_TURNS = 3;
 
     /** N9: how long a deferred frame waits at each hop, at most. */
     static final long DEFERRAL_NS = Link.MAX_DEFERRAL_NS / 2;
@@ -44,7 +47,7 @@ final class Neighbors {
     private final List<Neighbor> watched = new ArrayList<>();
     private final Writer out = new Writer();
     private final Writer copy = new Writer();
-    private long flushedNs;
+    private int urgentTurnsLeft = URGENT_TURNS;
 
     // Since they were last taken.
     private long frames;
@@ -54,9 +57,8 @@ final class Neighbors {
         this.loop = loop;
         alarm = new Alarm(loop);
         deferralAlarm = new Alarm(loop);
-        flushedNs = loop.nanoTime();
-        budget = new PacketBudget(flushedNs);
-        pings = new PingBudget(flushedNs);
+        budget = new PacketBudget(loop.nanoTime());
+        pings = new PingBudget(loop.nanoTime());
     }
 
     /** Takes the verdicts on the process as a whole. */
@@ -124,7 +126,6 @@ final class Neighbors {
         if (neighbor.isInLine) meter.waited(false, loop.nanoTime() - neighbor.joinedLineNs);
         neighbor.isInLine = true;
         neighbor.isUrgent |= neighbor.role() != Link.Role.NODE;
-        neighbor.inLineSinceNs = flushedNs;
         if (neighbor.isNear() || budget.isLifted) {
             nearLine.add(neighbor);
         } else {
@@ -134,7 +135,6 @@ final class Neighbors {
     }
 
     void flush(long nowNs) {
-        flushedNs = nowNs;
         endDeferrals(nowNs);
         while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), 0, nowNs);
         while (!urgentLine.isEmpty() || !backgroundLine.isEmpty()) {
@@ -142,20 +142,24 @@ final class Neighbors {
                 alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
                 return;
             }
-            Neighbor next = earliestDeadline().remove();
+            Neighbor next = nextLine().remove();
             if (giveTurn(next, Math.max(0, nowNs - next.joinedLineNs), nowNs)) budget.spend(nowNs);
         }
     }
 
-    private ArrayDeque<Neighbor> earliestDeadline() {
-        Neighbor urgent = urgentLine.peek();
-        Neighbor background = backgroundLine.peek();
-        if (urgent == null || background == null) return urgent == null ? backgroundLine : urgentLine;
-        return urgent.inLineSinceNs - background.inLineSinceNs < BACKGROUND_NS ? urgentLine : backgroundLine;
+    private ArrayDeque<Neighbor> nextLine() {
+        if (backgroundLine.isEmpty()) return urgentLine;
+        if (!urgentLine.isEmpty() && urgentTurnsLeft > 0) {
+            urgentTurnsLeft--;
+            return urgentLine;
+        }
+        urgentTurnsLeft = URGENT_TURNS;
+        return backgroundLine;
     }
 
     private boolean giveTurn(Neighbor neighbor, long waitedNs, long nowNs) {
         meter.waited(neighbor.isUrgent, waitedNs);
+        neighbor.waitedNs = waitedNs;
         neighbor.isInLine = false;
         neighbor.isUrgent = false;
         frames += neighbor.heldFrames;

@@ -31,6 +31,7 @@ public abstract class Router implements Network {
     private final Network network;
     private long reviewedNs;
     private boolean isTicking;
+    private long tickDueNs;
 
     Router(Loop loop, Network network, Consumer<Link> rerouted) {
         this.loop = loop;
@@ -86,13 +87,18 @@ public abstract class Router implements Network {
         neighbors.flush(nowNs);
         if (isTicking || neighbors.watched().isEmpty()) return;
         isTicking = true;
-        loop.schedule(meter().relayedRoutes() > 0 ? RELAYED_TICK_NS : TICK_NS, this::tick);
+        long delayNs = meter().relayedRoutes() > 0 ? RELAYED_TICK_NS : TICK_NS;
+        tickDueNs = nowNs + delayNs;
+        loop.schedule(delayNs, this::tick);
     }
 
     private void tick() {
         isTicking = false;
         long nowNs = loop.nanoTime();
-        neighbors.tick(this::lost, nowNs);
+        // N4: after a stall of our own, pongs may lie unread. To count that time would have us leave every relay at
+        // once.
+        long lateNs = Math.max(0, nowNs - tickDueNs);
+        neighbors.tick(this::lost, nowNs - lateNs);
         routes.tick(nowNs);
     }
 

@@ -29,7 +29,7 @@ class RoutingMetricsTest {
         }
     }
 
-    /** A link's place in line dates from its loop's last flush, which on an idle loop is long ago. */
+    /** A wait is not to be dated from the loop's last flush, which on an idle loop is long ago. */
     @Test
     void theTimeThatALoopWasIdleIsNoWait() {
         try (var timed = new TimedCluster(4, 1, 64, CostModel.TUNNEL, 1)) {

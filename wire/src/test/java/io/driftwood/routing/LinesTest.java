@@ -1,0 +1,177 @@
+package io.driftwood.routing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PongMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** N2 and N4, in one node that has hundreds of links and the least budget: four packets a millisecond. */
+class LinesTest implements Loop, Network {
+    private static final long MS = 1_000_000;
+
+    private record Timer(long dueNs, Runnable task) {}
+
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
+    private final Map<String, Link> links = new HashMap<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowNs;
+    private final NodeRouter router =
+            new NodeRouter(this, this, new MemoryBudget(), (program, key) -> true, (type, group, from, body) -> {});
+
+    LinesTest() {
+        for (int i = 0; i < 15; i++) router.neighbors.budget.measured(5 * MS, MS, nowNs);
+    }
+
+    @Test
+    void urgentLinksDoNotInheritTheWaitOfALongBackgroundLine() {
+        List<Neighbor> urgent = neighbors("urgent", 20);
+        keepBusy(urgent, neighbors("background", 400), 500);
+        assertTrue(router.meter().urgentWaits.count() > 1000);
+        assertEquals(0, router.meter().urgentWaits.countOver(RoutingMeter.LONG_WAIT_NS));
+    }
+
+    @Test
+    void backgroundLinksKeepTheirShareHoweverManyAreUrgent() {
+        keepBusy(neighbors("urgent", 400), neighbors("background", 4), 500);
+        assertTrue(router.meter().backgroundWaits.count() > 450);
+        assertEquals(0, router.meter().backgroundWaits.countOver(RoutingMeter.LONG_WAIT_NS));
+    }
+
+    @Test
+    void aLinkThatWaitedForNoTurnIsSoonSilent() {
+        Neighbor link = pingedAfter(0);
+        run(55);
+        assertTrue(link.isSilent());
+    }
+
+    @Test
+    void oneThatWaitedLongExpectsItsPongToWaitToo() {
+        Neighbor link = pingedAfter(400);
+        run(200);
+        assertFalse(link.isSilent());
+        run(300);
+        assertTrue(link.isSilent());
+    }
+
+    @Test
+    void aStallOfOurOwnSilencesNoLink() {
+        router.meter().routeChanged(false, true); // A process that has a relay looks for silence more often.
+        long pingedNs = nowNs;
+        Neighbor answering = pingedAfter(0);
+        Neighbor dead = neighbors("dead", 1).get(0);
+        send(dead);
+        run(2);
+        nowNs += 100 * MS;
+        run(1);
+        assertFalse(answering.isSilent());
+        router.neighbors.ponged(new PongMessage(answering.number, pingedNs, 0), nowNs);
+        run(6);
+        assertFalse(answering.isSilent());
+        assertTrue(dead.isSilent());
+    }
+
+    /** A link that has just had its first turn, behind so many others. */
+    private Neighbor pingedAfter(int others) {
+        neighbors("other", others).forEach(LinesTest::send);
+        Neighbor link = neighbors("last", 1).get(0);
+        send(link);
+        while (link.isInLine) run(1);
+        return link;
+    }
+
+    private void keepBusy(List<Neighbor> urgent, List<Neighbor> background, int ms) {
+        for (int i = 0; i < ms; i++) {
+            background.forEach(LinesTest::send);
+            urgent.forEach(Neighbor::hurry);
+            urgent.forEach(LinesTest::send);
+            run(1);
+        }
+    }
+
+    private List<Neighbor> neighbors(String name, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> router.routes.to(name + i).direct)
+                .toList();
+    }
+
+    private static void send(Neighbor to) {
+        to.send(new Writer().begin(MessageType.MARK, 0));
+    }
+
+    /** A turn of the loop in each millisecond. */
+    private void run(int ms) {
+        for (int i = 0; i < ms; i++, nowNs += MS) {
+            List<Timer> due = new ArrayList<>();
+            while (!timers.isEmpty() && timers.element().dueNs <= nowNs) due.add(timers.remove());
+            due.forEach(timer -> timer.task.run());
+            router.flush();
+        }
+    }
+
+    @Override
+    public long nanoTime() {
+        return nowNs;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        timers.add(new Timer(nowNs + delayNs, task));
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Link link(String address) {
+        return links.computeIfAbsent(address, any -> new Unanswered());
+    }
+
+    private static final class Unanswered implements Link {
+        private int queuedBytes;
+
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            queuedBytes += length;
+            return true;
+        }
+
+        @Override
+        public void flush() {
+            queuedBytes = 0;
+        }
+
+        @Override
+        public Role role() {
+            return Role.NODE;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return queuedBytes;
+        }
+    }
+}
