@@ -5,7 +5,7 @@ public enum PacketPrice {
     /** Its frames share packets as they are, or are too few to matter. */
     CHEAP,
 
-    /** N8: the network is quick, but nearly every frame would be a packet, and those would take most of the loop's time. */
+    /** N8: the network is not congested, but nearly every frame would be a packet, and those would take most of the loop's time. */
     DEAR,
 
     /** N3: the network bears so few that frames go through relay groups. */

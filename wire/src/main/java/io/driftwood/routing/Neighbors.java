@@ -33,7 +33,7 @@ final class Neighbors {
 
     final RoutingMeter meter = new RoutingMeter();
     final PacketBudget budget;
-    private final PingBudget pings;
+    final PingBudget pings;
 
     private final Loop loop;
     private final Alarm alarm;
@@ -59,13 +59,6 @@ final class Neighbors {
         deferralAlarm = new Alarm(loop);
         budget = new PacketBudget(loop.nanoTime());
         pings = new PingBudget(loop.nanoTime());
-    }
-
-    /** Takes the verdicts on the process as a whole. */
-    void judge(boolean isNetworkNear, boolean areDear) {
-        budget.isLifted = isNetworkNear;
-
-        pings.enforce(areDear);
     }
 
     /** How many frames have shared each turn of a link, since the last call. */

@@ -8,6 +8,8 @@ import java.util.Arrays;
  *
  * <p>The delay may be of others' making, such as a host that takes the processor away, and then sending less would not
  * shorten it. So the budget never falls below what the poorest network that was measured could bear.
+ *
+ * <p>That delay includes jitter, and even an idle network has some. So there is no budget until {@link Congestion} calls for one.
  */
 final class PacketBudget {
     private static final int QUEUED_PACKETS = 8;
@@ -19,6 +21,7 @@ final class PacketBudget {
     private final Median queueing = new Median();
     private final Median floor = new Median();
     private final Median roundTrip = new Median();
+    private final Congestion congestion;
     private long measuredNs;
     private long paidToNs;
 
@@ -44,6 +47,7 @@ final class PacketBudget {
     }
 
     PacketBudget(long nowNs) {
+        congestion = new Congestion(nowNs);
         measuredNs = nowNs;
         paidToNs = nowNs;
     }
@@ -53,6 +57,13 @@ final class PacketBudget {
         floor.add(floorNs);
         roundTrip.add(roundTripNs);
         measuredNs = nowNs;
+        // Jitter grows with distance, so as much again as the floor is allowed for it. What is left must be a queue
+        // that would call for the least budget.
+        if (roundTrip.get() - 2 * floor.get() > MAX_QUEUEING_NS) congestion.queueSeen(nowNs);
+    }
+
+    boolean isInForce(long nowNs) {
+        return !isLifted && congestion.isHeld(nowNs) && nowNs - measuredNs < STALE_NS;
     }
 
     long roundTripNs() {
@@ -70,7 +81,7 @@ final class PacketBudget {
     }
 
     private long queueingNs(long nowNs) {
-        return !isLifted && nowNs - measuredNs < STALE_NS ? queueing.get() : 0;
+        return isInForce(nowNs) ? queueing.get() : 0;
     }
 
     /** How long until a packet may go. Not positive if one may now. */

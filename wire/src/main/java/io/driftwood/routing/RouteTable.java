@@ -133,9 +133,10 @@ final class RouteTable {
 
     /** A few times a second: brings each route closer to what the traffic since the last time calls for. */
     void review(long periodNs, long nowNs) {
-        boolean isNear = isNetworkNear();
-        boolean areDear = isTrafficThin(periodNs) && isNear;
-        neighbors.judge(isNear, areDear);
+        neighbors.budget.isLifted = isNetworkNear();
+        // N8's savings are for the loops. They would crowd a congested network, since passed replies keep to no budget.
+        boolean areDear = isTrafficThin(periodNs) && !neighbors.budget.isInForce(nowNs) && !rule.isOn();
+        neighbors.pings.enforce(areDear);
         long frames = 0;
         int used = 0;
         for (RoutedLink route : routes) {
@@ -177,7 +178,6 @@ final class RouteTable {
      * another zone, or to a busy loop, or has had too few pings to tell. None of those is helped by sending less.
      */
     private boolean isNetworkNear() {
-
         String nearHost = null;
         for (NodeEntry node : nodes) {
             RoutedLink route = byNode.get(node.id());

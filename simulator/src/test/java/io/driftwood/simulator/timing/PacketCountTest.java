@@ -15,6 +15,8 @@ import io.driftwood.wire.MessageType;
 import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** N8: processes that are left to measure save packets in a wide cluster, and only there. */
 @Slow
@@ -39,6 +41,20 @@ class PacketCountTest {
     void aWideClusterInThreeZonesSavesPacketsAndGoesDirect() {
         CostModel zones = CostModel.ORDINARY.with(new CostModel.Delays(200 * US, MS, 0));
         try (var timed = new TimedCluster(WIDE, 2, 512, zones, 1)) {
+            timed.offer(REPLANS_PER_S);
+            timed.run(SECOND);
+            Map<MessageType, Double> frames = framesForEachReplan(timed);
+            assertSavesPackets(frames);
+            assertEquals(0, count(frames, MessageType.RELAY));
+        }
+    }
+
+    /** No link is near, and jitter alone must not be taken for a shortage of packets. */
+    @ParameterizedTest(name = "a round trip of {0} ms")
+    @ValueSource(ints = {1, 3})
+    void soDoesOneWhoseEveryRoundTripIsLong(int roundTripMs) {
+        CostModel far = CostModel.ORDINARY.with(new CostModel.Delays(roundTripMs * MS, 0, 0));
+        try (var timed = new TimedCluster(WIDE, 2, 512, far, 1)) {
             timed.offer(REPLANS_PER_S);
             timed.run(SECOND);
             Map<MessageType, Double> frames = framesForEachReplan(timed);
