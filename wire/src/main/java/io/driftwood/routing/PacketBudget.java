@@ -9,7 +9,8 @@ import java.util.Arrays;
  * <p>The delay may be of others' making, such as a host that takes the processor away, and then sending less would not
  * shorten it. So the budget never falls below what the poorest network that was measured could bear.
  *
- * <p>That delay includes jitter, and even an idle network has some. So there is no budget until {@link Congestion} calls for one.
+ * <p>That delay includes jitter, and even an idle network has some. So a process with many links, whose line would be long, has no
+ * budget until {@link Congestion} calls for one.
  */
 final class PacketBudget {
     private static final int QUEUED_PACKETS = 8;
@@ -27,6 +28,9 @@ final class PacketBudget {
 
     /** On a near network nothing waits, whatever its slower links measure. */
     boolean isLifted;
+
+    /** Among few links a needless budget costs little, and less than the trials that would show it to be needless. */
+    boolean hasManyLinks;
 
     /** Of the latest samples, so that one slow neighbor does not slow the links to all the others. */
     private static final class Median {
@@ -63,7 +67,7 @@ final class PacketBudget {
     }
 
     boolean isInForce(long nowNs) {
-        return !isLifted && congestion.isHeld(nowNs) && nowNs - measuredNs < STALE_NS;
+        return !isLifted && (!hasManyLinks || congestion.isHeld(nowNs)) && nowNs - measuredNs < STALE_NS;
     }
 
     long roundTripNs() {

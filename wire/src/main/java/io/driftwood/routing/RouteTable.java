@@ -134,8 +134,10 @@ final class RouteTable {
     /** A few times a second: brings each route closer to what the traffic since the last time calls for. */
     void review(long periodNs, long nowNs) {
         neighbors.budget.isLifted = isNetworkNear();
+        boolean isThin = isTrafficThin(periodNs);
+        neighbors.budget.hasManyLinks = isThin;
         // N8's savings are for the loops. They would crowd a congested network, since passed replies keep to no budget.
-        boolean areDear = isTrafficThin(periodNs) && !neighbors.budget.isInForce(nowNs) && !rule.isOn();
+        boolean areDear = isThin && !neighbors.budget.isInForce(nowNs) && !rule.isOn();
         neighbors.pings.enforce(areDear);
         long frames = 0;
         int used = 0;

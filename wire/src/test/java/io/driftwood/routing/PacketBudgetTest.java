@@ -16,6 +16,17 @@ class PacketBudgetTest {
     private final PacketBudget budget = new PacketBudget(0);
     private long nowNs;
 
+    PacketBudgetTest() {
+        budget.hasManyLinks = true;
+    }
+
+    @Test
+    void aProcessWithFewLinksKeepsItsBudgetWithoutAQueue() {
+        budget.hasManyLinks = false;
+        calm(5000);
+        assertEquals(100 * US, budget.packetNs(nowNs));
+    }
+
     @ParameterizedTest(name = "a floor of {0} µs")
     @ValueSource(ints = {500, 1000, 2000, 5000, 40_000})
     void distanceAndJitterCallForNone(int floorUs) {
@@ -43,7 +54,7 @@ class PacketBudgetTest {
     @Test
     void itIsHeldForLongerIfTheQueueComesStraightBack() {
         queue(200);
-        calm(2200);
+        calm(6000);
         queue(200);
         calm(15_000);
         assertTrue(budget.isInForce(nowNs));
@@ -57,7 +68,7 @@ class PacketBudgetTest {
             queue(200);
             calm(2500);
             assertFalse(budget.isInForce(nowNs));
-            calm(5000);
+            calm(10_000);
         }
     }
 
