@@ -25,6 +25,6 @@ But under that budget the tunnel looks just like a jittery network that needs no
 ## The rule
 
 A queue is a median round trip of more than twice the least, and 2 ms. The 2 ms is no new constant: it is the delay at which the budget is least. A real tunnel had 4.9 ms at 12,000 packets a second, and 1.7 at 4,000.
-The budget is kept for 2 s after the last queue. If one is back within 2 s of its lifting, it is kept for 16 s, and then 128. A network that is quick to two hosts still never has one.
+The budget is kept for 2 s after the last queue. If one is back within 10 s of its lifting, it is kept for 16 s, and then 128. A network that is quick to two hosts still never has one.
 
 RESULTS
