@@ -64,6 +64,10 @@ public final class RaftLog {
     private long term;
     private long commitIndex;
     private long durableIndex;
+
+    /** Where entries were first written that were repeated before they were durable. They are durable as soon as that place is. */
+    private final TreeMap<Long, Long> firstHandles = new TreeMap<>();
+
     private long writtenPosition;
     private long damagedIndex;
     private @Nullable String damage;
@@ -104,6 +108,7 @@ public final class RaftLog {
         configuration = position.configuration();
         commitIndex = position.index();
         durableIndex = position.index();
+        firstHandles.clear();
     }
 
     public long term() {
@@ -155,6 +160,7 @@ public final class RaftLog {
         configurations.tailMap(index).clear();
         configuration = configurations.lastEntry().getValue();
         durableIndex = Math.min(durableIndex, index - 1);
+        firstHandles.tailMap(index).clear();
     }
 
     public void commit(long index) {
@@ -167,8 +173,13 @@ public final class RaftLog {
     }
 
     public long durableIndex() {
-        while (durableIndex < lastIndex() && entries.handle(durableIndex + 1) < storage.durable()) durableIndex++;
+        while (durableIndex < lastIndex() && firstHandle(durableIndex + 1) < storage.durable()) durableIndex++;
+        if (!firstHandles.isEmpty()) firstHandles.headMap(durableIndex, true).clear();
         return durableIndex;
+    }
+
+    private long firstHandle(long index) {
+        return firstHandles.isEmpty() ? entries.handle(index) : firstHandles.getOrDefault(index, entries.handle(index));
     }
 
     /** The position in the node's storage that makes all that is here durable. */
@@ -448,6 +459,8 @@ public final class RaftLog {
             long index = baseIndex() + copies.size() + 1;
             copies.add(new GroupLog.Copy(termAt(index), tagAt(index), bytes));
         }
+        for (long index = durableIndex() + 1; index <= lastIndex(); index++)
+            firstHandles.putIfAbsent(index, entries.handle(index));
         long[] handles = stored.repeat(copies);
         for (int i = 0; i < handles.length; i++) entries.handle(baseIndex() + i + 1, handles[i]);
     }
