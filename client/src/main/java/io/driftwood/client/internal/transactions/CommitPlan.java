@@ -139,8 +139,10 @@ final class CommitPlan {
     /** The home takes no locks, so it had best be the shard where they would cost most. */
     private void chooseHome() {
         List<Access> writes = changes.writes();
-        int firstWritten =
-                either(firstShard(writes, Access::excludesOthers), firstShard(writes, Access.Add.class::isInstance));
+        int firstWritten = firstShard(writes, Access::excludesOthers);
+        // A map's new value goes beside its key, and what it points to should be there too, not beside a counter.
+        firstWritten = either(firstWritten, firstShard(writes, Access.PutEntry.class::isInstance));
+        firstWritten = either(firstWritten, firstShard(writes, Access.Add.class::isInstance));
         firstWritten = either(firstWritten, firstShard(writes, Access::isOnFields));
         int roots = firstShard(writes, CommitPlan::isOnRoot);
         mainShard = either(either(roots, firstShard(changes.reads(), CommitPlan::isOnRoot)), firstWritten);
