@@ -113,6 +113,7 @@ final class EntryWrites<V> {
         }
 
         private CompletableFuture<Lookup> lookUp(EntryWrite<V> write) {
+            if (changes.hasImmutableValue(write.key())) return changes.lookUp(write.key(), null);
             // After a loss the old value may be gone, which must not stop the write that mends the key.
             boolean needsValue = !indexes.areNone()
                     || (write.replaces()

@@ -76,6 +76,10 @@ final class TreeChanges implements Deferred {
             return !Objects.equals(found.value(), value);
         }
 
+        boolean hasImmutableValue() {
+            return !isChange() && found.view() != null && found.view().isImmutable();
+        }
+
         /** In entries: -1, 0 or 1. */
         int growth() {
             return (value == null ? 0 : 1) - (found.value() == null ? 0 : 1);
@@ -108,12 +112,17 @@ final class TreeChanges implements Deferred {
         Lookup found = change.found;
         if (change.value == null || path == null) {
             // An immutable value is still as it was read, which spares a write after a read from asking for it again.
-            View same =
-                    !change.isChange() && found.view() != null && found.view().isImmutable() ? found.view() : null;
+            View same = change.hasImmutableValue() ? found.view() : null;
             return completedFuture(new Lookup(found.table(), found.tag(), found.entries(), change.value, same));
         }
         return tx.readAsync(change.value, path)
                 .thenApply(view -> new Lookup(found.table(), found.tag(), found.entries(), change.value, view));
+    }
+
+    /** Whether the attempt has read the key's value, which can't change, and has not replaced it. */
+    boolean hasImmutableValue(byte[] key) {
+        Change change = known.get(key);
+        return change != null && change.hasImmutableValue();
     }
 
     boolean hasLookedUp(byte[] key) {
