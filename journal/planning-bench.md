@@ -11,7 +11,7 @@
 - **Some voyages are cancelled or full from the start.** Otherwise a system that skipped both checks would pass. They decline 0.6% of uniform replans.
 - **The choice is checked before the load,** one call at a time. Under load nobody can say which voyages were the emptiest.
 - **Each voyage's capacity follows its first bookings,** so that with `--voyage-zipf` the popular ones are contended and not merely full.
-- **The reads that need less than a transaction gives are all in `Lookahead`.** The optimiser reads the orders that it moves again, so it stays right when its survey is no longer validated.
+- **The reads that need less than a transaction gives were all in `Lookahead`,** until [`peek` and `expect`](peek-and-expect.md) replaced it. The optimiser reads the orders that it moves again, so it stays right when its survey is no longer validated.
 - The three reads of `cancelled` go out together, so that the baseline is not slowed by round trips that a user could avoid.
 - **A limit.** The audit sees an index through searches. It searches a voyage in a transaction, which may not pass over a stale entry, unless the voyage has over 2,000 slots booked.
 

@@ -298,6 +298,7 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> migrate(Ref object, Place destination) {
+        owner.checkMayWrite();
         CallFuture<Void> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs());
         Where where = destination.where();

@@ -161,6 +161,7 @@ class ClientCall extends Request implements Runnable {
         if (under != null && under.isGuarded() && writes()) guardBy(under.root.delegation, under.promisedThrough);
         if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
         owner.checkOpen();
+        if (writes()) owner.checkMayWrite();
         promise = outcome;
         if (!isDueFixed) dueNs = owner.engine.deadline(timeoutNs);
         ops.trim();

@@ -31,7 +31,9 @@ final class HandleOwner {
     SpanRecorder trace;
 
     private final boolean automatic;
-    private boolean isAttempt;
+    /** Null unless it is for an attempt at a transaction, in that scope. */
+    private @Nullable HandleOwner attemptIn;
+
     private boolean hasChosenIds;
     /** Only the loop uses it. */
     private boolean hasHadAnswer;
@@ -64,8 +66,23 @@ final class HandleOwner {
     HandleOwner forAttempt() {
         HandleOwner attempt = scoped(engine);
         attempt.trace = trace;
-        attempt.isAttempt = true;
+        attempt.attemptIn = this;
         return attempt;
+    }
+
+    /** A scope whose owner is an attempt's is that attempt's {@link Transaction#peek}. */
+    boolean isAttempt() {
+        return attemptIn != null;
+    }
+
+    /** Who adopts a transaction that is begun here. An attempt can't, since it is adopted itself. */
+    HandleOwner scope() {
+        return attemptIn == null ? this : attemptIn;
+    }
+
+    /** For a call on a scope. It would take effect by itself, once for each attempt. */
+    void checkMayWrite() {
+        if (isAttempt()) throw new BadArgumentException("a peek can only read: write with its transaction");
     }
 
     /** For a transaction's leases. It counts as closed once this scope is, which ends its waits, but must still be closed itself. */
@@ -88,7 +105,7 @@ final class HandleOwner {
 
     /** On the loop. A1: each call is new work, but for those of a transaction that is under way. */
     void submitFirst(Request request, long deadlineNs) {
-        if (!isAttempt || !hasHadAnswer) request.beginsWork();
+        if (!isAttempt() || !hasHadAnswer) request.beginsWork();
         engine.program.submit(request, deadlineNs);
     }
 
@@ -111,6 +128,7 @@ final class HandleOwner {
 
     /** The same for work on channels, which is all done by the program's first loop. */
     HandleOwner forChannels() {
+        checkMayWrite();
         return engine == engine.first ? forNext() : onFirstLoop();
     }
 
@@ -227,7 +245,7 @@ final class HandleOwner {
     synchronized EarlyHash hashEarly(Ref pending) {
         if (pending.earlyHash != null) return pending.earlyHash;
         // Another thread could find the object, and hash its id, before this program had heard of the commit.
-        if (!isAttempt || hasChosenIds)
+        if (!isAttempt() || hasChosenIds)
             throw new BadArgumentException(
                     "until its commit, a handle has a hash only in the body of the transaction that makes its object");
         pending.earlyHash = new EarlyHash(engine.first.earlyHashes.incrementAndGet());

@@ -21,6 +21,7 @@ final class NamedWrite {
     private final RootChecks checks;
 
     NamedWrite(HandleOwner owner, NamedRoot root) {
+        owner.checkMayWrite();
         this.root = root;
         handles = new ResultHandles(owner);
         checks = new RootChecks(owner, root.alone);

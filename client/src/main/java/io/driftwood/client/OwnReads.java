@@ -3,6 +3,9 @@ package io.driftwood.client;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.NewObjects;
 import io.driftwood.client.internal.transactions.WriteSet;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Utf8;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -119,6 +122,40 @@ final class OwnReads {
         if (path == null || value == null) return CompletableFuture.completedFuture(entry);
         return (path == ReadPath.NONE ? recall(value) : readAsync(value, path))
                 .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), value, view));
+    }
+
+    /** Returns whether that is left to the commit, since the attempt has not seen the object. The caller holds the monitor. */
+    boolean expectType(Ref object, int type) {
+        long id = idOf(object);
+        View known = workspace.isNew(object)
+                ? new View(owner, id, 0, workspace.image(id), 0, ReadPath.NONE)
+                : readings.latest(id);
+        if (known == null) readings.guards.add(new Access.ExpectType(id, Draft.checkType(type)));
+        else if (known.type() != type)
+            throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
+        return known == null;
+    }
+
+    CompletableFuture<@Nullable Ref> readRoot(String name, long timeoutNs) {
+        synchronized (readings) {
+            readings.checkRunning();
+            byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
+            Access.SetRoot set = writes.latestToRoot(utf8);
+            if (set != null) {
+                workspace.keepBorrowed();
+                return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
+            }
+            ClientCall call = new ClientCall(owner, timeoutNs, 32).onRoot(Op.GET_ROOT, name);
+            return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
+        }
+    }
+
+    private @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
+        synchronized (readings) {
+            if (readings.hasEnded) return value;
+            readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
+            return value;
+        }
     }
 
     private ChangesSoFar soFar(int writeCount, NewObjects newObjects) {

@@ -400,7 +400,8 @@ public final class Scope implements AutoCloseable {
     /** Lets go of every handle. It never waits. Writes that are in flight go on, and hold what they need. */
     @Override
     public void close() {
-        owner.close();
+        // A peek's handles are its attempt's, which still needs them.
+        if (!owner.isAttempt()) owner.close();
     }
 
     private AsyncScope blocking() {

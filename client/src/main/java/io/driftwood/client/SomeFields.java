@@ -30,7 +30,7 @@ record SomeFields(int type, int refField, int longField, int bytesField) {
         return new SomeFields(NONE, NONE, NONE, checked(field));
     }
 
-    private static int checked(int field) {
+    static int checked(int field) {
         if (field < 0) throw new BadArgumentException("there is no field " + field);
         return field;
     }

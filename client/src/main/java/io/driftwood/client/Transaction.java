@@ -8,8 +8,6 @@ import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.NewObjects;
 import io.driftwood.client.internal.transactions.WriteSet;
 import io.driftwood.client.internal.watches.ReadSet;
-import io.driftwood.wire.Op;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +49,10 @@ public final class Transaction {
     private TransactionLeases.@Nullable OfAttempt received;
     /** Null until a collection needs it. */
     private @Nullable CallLock calls;
+
+    /** Null until the body expects something. */
+    @Nullable
+    Expectations expectations;
 
     private boolean hasBodyReturned;
     private boolean isFlushed;
@@ -124,6 +126,46 @@ public final class Transaction {
      */
     public CompletableFuture<View> readFieldsAsync(Ref object, int type, int refField, int longField, int bytesField) {
         return reads.read(object, new SomeFields(Draft.checkType(type), refField, longField, bytesField));
+    }
+
+    /**
+     * A scope for reads that the commit does not depend on. They don't show this attempt's changes, and each is of an instant of its own.
+     * It has the attempt's handles and deadline, refuses writes, and need not be closed.
+     */
+    public Scope peek() {
+        synchronized (readings) {
+            readings.checkRunning();
+        }
+        return new Scope(owner, Math.max(1, timeLeftNs())).forOneCall();
+    }
+
+    /**
+     * Unless the field has this value at the commit, before this attempt's own changes, the transaction fails with an {@link
+     * ExpectationException}. The object must be mutable. To find that out, it is read unless the attempt reads or writes it anyway.
+     */
+    public void expectLong(Ref object, int field, long value) {
+        expectations().ofLong(object, "long field " + field, field, value);
+    }
+
+    /** As {@link #expectLong}. */
+    public void expectRef(Ref object, int field, @Nullable Ref value) {
+        expectations().ofRef(object, "reference field " + field, field, value);
+    }
+
+    /** As {@link #expectLong}. */
+    public void expectBytes(Ref object, int field, byte[] value) {
+        expectations().ofBytes(object, "byte field " + field, field, value);
+    }
+
+    /** For the typed layer. */
+    public Expectations expectations() {
+        synchronized (readings) {
+            readings.checkRunning();
+            if (mayOnlyRead) throw new BadArgumentException("a watch's query, like a peek, cannot expect anything");
+            if (expectations == null)
+                expectations = new Expectations(owner, readings, () -> new Transaction(owner, leases, false));
+            return expectations;
+        }
     }
 
     /** The commit validates a view that was read in a scope as if this attempt had read it, which saves reading it again. */
@@ -304,22 +346,14 @@ public final class Transaction {
     }
 
     private void write(Ref object, Access write) {
-        if (isNew(object)) workspace.apply(write);
+        if (workspace.isNew(object)) workspace.apply(write);
         else writes.all.add(write);
     }
 
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
     public void expectType(Ref object, int type) {
         synchronized (readings) {
-            long id = idOf(object);
-            View known =
-                    isNew(object) ? new View(owner, id, 0, workspace.image(id), 0, ReadPath.NONE) : readings.latest(id);
-            if (known == null) {
-                readings.guards.add(new Access.ExpectType(id, Draft.checkType(type)));
-                expectsTypes = true;
-            } else if (known.type() != type) {
-                throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
-            }
+            expectsTypes |= reads.expectType(object, type);
         }
     }
 
@@ -360,7 +394,7 @@ public final class Transaction {
         synchronized (readings) {
             engine.checkOwns(channel);
             idOf(channel);
-            if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
+            checkMayWrite();
             if (received == null) received = leases.new OfAttempt(owner);
             return received;
         }
@@ -378,25 +412,7 @@ public final class Transaction {
     }
 
     public CompletableFuture<@Nullable Ref> getRootAsync(String name) {
-        synchronized (readings) {
-            readings.checkRunning();
-            byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
-            Access.SetRoot set = writes.latestToRoot(utf8);
-            if (set != null) {
-                workspace.keepBorrowed();
-                return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
-            }
-            ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
-            return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
-        }
-    }
-
-    private @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
-        synchronized (readings) {
-            if (readings.hasEnded) return value;
-            readings.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id), name);
-            return value;
-        }
+        return reads.readRoot(name, timeLeftNs());
     }
 
     /** As {@link Scope#setRoot}. If another object has the name, the transaction fails when its body has returned. */
@@ -466,11 +482,14 @@ public final class Transaction {
             if (calls != null && !calls.close())
                 return CompletableFuture.failedFuture(new BadArgumentException(
                         "a transaction's body returned while another thread was still changing a collection with it"));
-            if (deferred.isEmpty() || isFlushed) return null;
+            Expectations expected = expectations;
+            if ((deferred.isEmpty() && expected == null) || isFlushed) return null;
             isFlushed = true;
-            return CompletableFuture.allOf(List.copyOf(deferred.values()).stream()
+            CompletableFuture<?> flushed = CompletableFuture.allOf(List.copyOf(deferred.values()).stream()
                     .map(changes -> CompletableFuture.completedFuture(changes).thenCompose(Deferred::flush))
                     .toArray(CompletableFuture[]::new));
+            // Afterwards, since a flush may have a leaf split that a probe would have read.
+            return expected == null ? flushed : flushed.thenCompose(none -> expected.prepare(writes));
         }
     }
 
@@ -501,6 +520,10 @@ public final class Transaction {
         }
     }
 
+    private void checkMayWrite() {
+        if (mayOnlyRead) throw new BadArgumentException("a watch's query, like a peek, can only read");
+    }
+
     /** Until the deadline. It may be negative. */
     public Duration timeLeft() {
         return Duration.ofNanos(timeLeftNs());
@@ -514,10 +537,6 @@ public final class Transaction {
 
     private long timeLeftNs() {
         return leases.deadlineNs() - engine.deadline(0);
-    }
-
-    private boolean isNew(Ref object) {
-        return workspace.isNew(object);
     }
 
     /** An id, or the name of a new object. */
@@ -535,6 +554,7 @@ public final class Transaction {
     ChangeSet end(boolean keepsChanges) {
         synchronized (readings) {
             ChangeSet changes = gatherChanges(keepsChanges);
+            if (expectations != null) changes = expectations.addTo(changes);
             if (!mayOnlyRead && !readings.guards.isEmpty()) engine.program.forecast.ended(changes != null);
             return changes;
         }
@@ -548,7 +568,7 @@ public final class Transaction {
         if (received != null && acknowledges) writes.all.addAll(received.acknowledgements());
         else if (received != null) readings.addUnproven(received.giveUp());
         if (keepsChanges && (!writes.all.isEmpty() || workspace.created.count() > 0)) {
-            if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
+            checkMayWrite();
             if (!workspace.created.areAllDefined())
                 throw new BadArgumentException("the transaction declared an object and never defined it");
             if (!dependsOn.isEmpty() && changesRoots()) expectRoots();

@@ -56,8 +56,12 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** Null unless its result may reach the caller only after its scope has closed. */
     private @Nullable ResultHandles handles;
 
-    TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
-        this.scope = scope;
+    /** Whether it was begun in a {@link Transaction#peek}, as a map's read of a mutable value may be. */
+    private final boolean isInPeek;
+
+    TransactionRunner(HandleOwner caller, long timeoutNs, boolean retries) {
+        this.scope = caller.scope();
+        isInPeek = scope != caller;
         this.engine = scope.engine;
         committing = engine;
         long firstDeadlineNs = engine.deadline(timeoutNs);
@@ -210,6 +214,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         try {
             scope.checkOpen();
             if (under != null) attempt.tx.dependOn(under);
+            if (isInPeek) attempt.tx.forbidChanges();
             returned = body.apply(attempt.tx).toCompletableFuture();
         } catch (Throwable thrown) {
             returned = CompletableFuture.failedFuture(thrown);
@@ -398,7 +403,17 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         private void committed(
                 ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
-            if (thrown == null && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
+            Expectations expected = tx.expectations;
+            if (failure instanceof ConflictException && expected != null && expected.withdraw()) {
+                // X14. Only a conflict over something else is worth another attempt.
+                then(expected.probeAll(), (none, mismatch) -> {
+                    if (mismatch == null) settle(outcome, null, failure);
+                    else bodyEnded(null, mismatch);
+                });
+            } else if (thrown == null
+                    && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
+                // A guard on an object of the wrong type would hide that mistake.
+                if (expected != null) expected.withdraw();
                 // X8. One shard can refuse a write before another has found the stale reading that led to it.
                 if (misfit == null || tx.readings.validation().reads().isEmpty()) bodyEnded(null, failure);
                 else proveMisfit(changes, misfit.object(), failure);

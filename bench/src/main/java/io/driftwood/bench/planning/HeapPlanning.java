@@ -1,6 +1,7 @@
 package io.driftwood.bench.planning;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ExpectationException;
 import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
@@ -42,7 +43,7 @@ public record HeapPlanning(Driftwood heap, PlanningService service, DoubleSuppli
                     return body.apply(tx);
                 });
                 return new Ending(Verdict.COMMITTED, attempts.get(), stored);
-            } catch (DeclinedException | OutOfBoundsException e) {
+            } catch (DeclinedException | ExpectationException | OutOfBoundsException e) {
                 return new Ending(Verdict.DECLINED, attempts.get(), List.of());
             } catch (RefusedException e) {
                 return new Ending(Verdict.MISSED, attempts.get(), List.of());

@@ -305,6 +305,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return handle(context, key) != null;
     }
 
+    /** As {@link TypedTransaction#expect}: at the commit the key must point to this object, or for null be absent. */
+    public final void expect(TypedTransaction tx, K key, @Nullable Handle<V> value) {
+        opened.name.joinIfTransaction(tx);
+        opened.get(tx).reader().expect(tx, codec.encode(key), "key " + key, ref(), value);
+    }
+
     /** Watches a key's value, which is null while it has none. A change in place counts too. */
     public final Watch<@Nullable V> watch(K key) {
         byte[] bytes = codec.encode(key);

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
+import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,18 @@ final class MapReader<V> {
         return context instanceof TypedTransaction tx
                 ? TreeChanges.of(merger, tx).lookUp(key, path)
                 : merger.tree.lookUp(new Source(context), key, path);
+    }
+
+    /** X14. A guard needs the key's leaf and its tag, which only a look-up can give. */
+    void expect(TypedTransaction tx, byte[] encoded, String part, Ref map, @Nullable Handle<V> value) {
+        byte[] key = merger.tree.keyFor(encoded);
+        Ref expected = value == null ? null : tx.raw().keep(value.ref());
+        tx.expectReading(
+                map,
+                part,
+                (probe, kept) -> merger.tree
+                        .lookUp(new Source(probe), key, null)
+                        .thenApply(found -> Objects.equals(found.value(), expected)));
     }
 
     CompletableFuture<@Nullable Snapshot<V>> read(Pace pace, Context context, byte[] key, ReadPath path) {

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +74,15 @@ record Slot(
      */
     boolean hasSeveralForms() {
         return member.mayReadRounded() || member.type().declaration().contains("ZonedDateTime");
+    }
+
+    /** Sets are equal in any order, whereas records with arrays in them are equal only as they are stored. */
+    boolean areSame(@Nullable Object one, @Nullable Object other) {
+        if (kind == Kind.NUMBER) return toLong(one) == toLong(other);
+        if (Objects.equals(one, other)) return true;
+        List<Ref> ones = new ArrayList<>();
+        List<Ref> others = new ArrayList<>();
+        return kind.takesBytes() && Arrays.equals(toBytes(one, ones), toBytes(other, others)) && ones.equals(others);
     }
 
     void store(@Nullable Object value, Sink sink) {

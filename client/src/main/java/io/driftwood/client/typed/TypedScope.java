@@ -101,6 +101,13 @@ public final class TypedScope implements Context, AutoCloseable {
         return read(object, Fetch.alone()).value();
     }
 
+    /** Several objects, in the time that it takes to get one. Each is of an instant of its own. */
+    public <T> List<T> getAll(List<Handle<T>> objects) {
+        var reads =
+                objects.stream().map(object -> readAsync(object, Fetch.alone())).toList();
+        return reads.stream().map(read -> await(read).value()).toList();
+    }
+
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
     public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
         View view = scope.read(object.ref(), fetch.path(object.type()));

@@ -1,6 +1,8 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Expectations;
 import io.driftwood.client.ImageBuilder;
 import io.driftwood.client.LeasedMessage;
 import io.driftwood.client.Place;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transaction} over records: what the body of {@link TypedScope#transact} reads and writes with. */
@@ -67,6 +70,48 @@ public final class TypedTransaction implements Context {
         List<CompletableFuture<Snapshot<T>>> reads = new ArrayList<>();
         for (Handle<T> object : objects) reads.add(readAsync(object, Fetch.alone()));
         return reads.stream().map(read -> tx.await(read).value()).toList();
+    }
+
+    /** See {@link Transaction#peek}. Collections take it too, as in {@code orders.getAll(tx.peek(), ids)}. */
+    public TypedScope peek() {
+        return new TypedScope(schema, tx.peek());
+    }
+
+    /**
+     * Unless the field has this value at the commit, before this transaction's own changes, the transaction fails with an {@link
+     * io.driftwood.client.ExpectationException}. Handles are compared by the objects that they name.
+     */
+    public <T, V> void expect(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        if (field.layout.isImmutable)
+            throw new BadArgumentException(field + " never changes, since its record is immutable."
+                    + " Expect the field or the map's key that points to the object");
+        Ref ref = object.ref();
+        Slot slot = schema.slotOf(field);
+        Expectations expected = tx.expectations();
+        if (schema.wasAddedLater(field) || !slot.isComparable() || slot.hasSeveralForms() || slot.isMerged()) {
+            // The shard may have other bytes, or none, for what reads as this value.
+            Object copy = slot.copyOf(value);
+            expectReading(
+                    ref,
+                    field,
+                    (probe, kept) -> probe.getAsync(Handle.of(object.type(), kept), field)
+                            .<Boolean>thenApply(found -> slot.areSame(found, copy)));
+            return;
+        }
+        expected.trustToBeMutable(ref);
+        tx.expectType(ref, schema.number(field.layout));
+        switch (slot.kind()) {
+            case REFERENCE -> expected.ofRef(ref, field, slot.refField(), Slot.toRef(value));
+            case NUMBER -> expected.ofLong(ref, field, slot.longField(), slot.toLong(value));
+            default -> expected.ofBytes(ref, field, slot.bytesField(), slot.toBytes(value));
+        }
+    }
+
+    /** For collections: see {@link Expectations#ofReading}. */
+    public void expectReading(
+            Ref object, Object part, BiFunction<TypedTransaction, Ref, CompletableFuture<Boolean>> holds) {
+        tx.expectations()
+                .ofReading(object, part, (probe, kept) -> holds.apply(new TypedTransaction(schema, probe), kept));
     }
 
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */

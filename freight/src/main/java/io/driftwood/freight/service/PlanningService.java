@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 
 /**
  * Moves orders between voyages. Each such method is a transaction's body, and returns what it has stored. It throws {@link
- * DeclinedException} if a voyage is cancelled, and its commit throws {@code OutOfBoundsException} if one is full.
+ * DeclinedException} if it finds no move to make. Its commit throws {@code ExpectationException} if a voyage is cancelled, and {@code
+ * OutOfBoundsException} if one is full. What only informs a choice is peeked at, so that the commit does not depend on it.
  */
 public final class PlanningService implements AutoCloseable {
     public static final int LEGS = 3;
@@ -36,7 +37,6 @@ public final class PlanningService implements AutoCloseable {
     private final TypedScope lasting;
     private final Timetable timetable;
     private final HeapMap<String, CustomerOrder> orders;
-    private final Lookahead lookahead;
 
     /** Both lists are by the voyages' numbers. */
     @Immutable
@@ -56,7 +56,6 @@ public final class PlanningService implements AutoCloseable {
                 CustomerOrder.BY_PORT,
                 CustomerOrder.BY_DUE,
                 CustomerOrder.BY_VOYAGE);
-        lookahead = new Lookahead(heap, orders);
     }
 
     private static Schema declare(Driftwood heap) {
@@ -99,7 +98,7 @@ public final class PlanningService implements AutoCloseable {
         if (!plan.order().equals(id) || plan.version() != old.version())
             throw new WrongAnswerException("order " + id + " has another's plan");
 
-        lookahead.requireSailing(tx, handles(voyages));
+        for (int voyage : voyages) tx.expect(voyage(voyage), Voyage.CANCELLED, false);
         for (Passage leg : plan.legs()) {
             if (!voyages.contains(leg.number())) book(tx, leg.number(), -old.slots());
         }
@@ -121,7 +120,7 @@ public final class PlanningService implements AutoCloseable {
      * declines if one of those few is not as it was when it looked.
      */
     public List<OrderTerms> optimise(TypedTransaction tx, List<String> ids, int moves, Runnable think) {
-        Map<String, CustomerOrder> seen = lookahead.surveyOrders(tx, ids);
+        Map<String, CustomerOrder> seen = orders.getAll(tx.peek(), ids);
         List<Integer> emptiest = emptiestFirst(
                 tx,
                 seen.values().stream()
@@ -141,7 +140,7 @@ public final class PlanningService implements AutoCloseable {
     }
 
     private List<Integer> emptiestFirst(TypedTransaction tx, List<Integer> voyages) {
-        List<Integer> sailing = lookahead.surveyVoyages(tx, handles(voyages)).stream()
+        List<Integer> sailing = tx.peek().getAll(handles(voyages)).stream()
                 .filter(voyage -> !voyage.cancelled())
                 .sorted(Comparator.comparingLong(Voyage::room).reversed())
                 .map(Voyage::number)

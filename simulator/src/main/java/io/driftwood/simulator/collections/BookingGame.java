@@ -1,5 +1,6 @@
 package io.driftwood.simulator.collections;
 
+import io.driftwood.client.ExpectationException;
 import io.driftwood.client.OutOfBoundsException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
@@ -84,18 +85,48 @@ final class BookingGame implements Game {
     public void play(Turn turn) {
         int lot = turn.random.nextInt(100);
         int vessel = turn.random.nextInt(VESSELS);
-        if (lot < 70) replan(turn);
+        if (lot < 55) replan(turn, () -> {}, () -> {});
+        else if (lot < 70) expectAsSeen(turn, vessel);
         else if (lot < 78) saw(turn, vessel, turn.get(book().vessel(vessel)).booked());
         else if (lot < 92) turn.transact(() -> readFields(turn));
         else if (lot < 96) turn.transact(() -> survey(turn));
         else turn.migrate(book().vessel(vessel).ref());
     }
 
-    private void replan(Turn turn) {
+    /** X14. It replans, or only checks, on the condition that a vessel is still as it has seen it. */
+    private void expectAsSeen(Turn turn, int vessel) {
+        Handle<Vessel> handle = book().vessel(vessel);
+        boolean peeks = turn.random.chance(70);
+        long[] seen = new long[1];
+        Runnable look = () -> {
+            long booked =
+                    peeks ? turn.tx().peek().get(handle).booked() : turn.tx().get(handle, Vessel.BOOKED);
+            if (peeks)
+                turn.call.sawMeanwhile("vessel " + vessel + " has " + booked, cells -> booked(cells, vessel) == booked);
+            turn.tx().expect(handle, Vessel.BOOKED, booked);
+            saw(turn, vessel, booked);
+            seen[0] = booked;
+        };
+        try {
+            if (turn.random.chance(75)) replan(turn, look, () -> saw(turn, vessel, seen[0]));
+            else turn.transact(look);
+            turn.books.world.count("expectations: held");
+        } catch (ExpectationException mismatch) {
+            turn.call.restart();
+            turn.require(peeks, "what a transaction has read is as it expects");
+            turn.require(mismatch.objectId() == handle.ref().id(), "it names the vessel");
+            turn.expect("vessel " + vessel + " has not " + seen[0], cells -> booked(cells, vessel) != seen[0]);
+            turn.books.world.count("expectations: failed");
+        }
+    }
+
+    /** @param ifFull says again what the first part of the body has shown */
+    private void replan(Turn turn, Runnable first, Runnable ifFull) {
         int order = turn.random.nextInt(ORDERS);
         List<Move> tried = new ArrayList<>();
         try {
             turn.transact(() -> {
+                first.run();
                 BookedPlan old = turn.tx().raw().await(book().readAsync(turn.tx(), order));
                 long plan = turn.books.newStamp();
                 Room room = BookingReplan.replace(book(), turn.tx(), old, plan, book().picker(plan), turn.random);
@@ -110,6 +141,7 @@ final class BookingGame implements Game {
             turn.books.world.count("bookings: moved");
         } catch (OutOfBoundsException full) {
             turn.call.restart();
+            ifFull.run();
             expect(turn, tried.getLast(), false);
             turn.require(
                     full.objectId()

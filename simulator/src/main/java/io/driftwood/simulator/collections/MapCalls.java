@@ -1,9 +1,11 @@
 package io.driftwood.simulator.collections;
 
+import io.driftwood.client.ExpectationException;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedScope;
 import io.driftwood.simulator.collections.Versions.Form;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +145,27 @@ final class MapCalls<V extends Record> {
         if (turn.ask(() -> map.compareAndSet(turn.context, key, expected, object))) return;
         turn.call.rewind(mark);
         turn.expect(spot + " is not " + stamp, cells -> spot.stamp(cells) != stamp);
+    }
+
+    /** X14. It writes one key if another is still as it was peeked at. As above, a mutable value can only be expected to be absent. */
+    void putIfAsPeeked(long key, long peeked) {
+        Spot spot = open.spot(peeked);
+        long[] stamp = new long[1];
+        try {
+            turn.transact(() -> {
+                TypedScope peek = turn.tx().peek();
+                Handle<V> seen = form.stampField() == null ? map.handle(peek, peeked) : null;
+                stamp[0] = seen == null ? 0 : form.stamp().apply(peek.get(seen));
+                map.expect(turn.tx(), peeked, seen);
+                turn.expect(spot + " is " + stamp[0], cells -> spot.stamp(cells) == stamp[0]);
+                put(key);
+            });
+            turn.books.world.count("expectations: held");
+        } catch (ExpectationException mismatch) {
+            turn.call.restart();
+            turn.expect(spot + " is not " + stamp[0], cells -> spot.stamp(cells) != stamp[0]);
+            turn.books.world.count("expectations: failed");
+        }
     }
 
     void update(long key) {

@@ -134,7 +134,11 @@ final class MapGame<V extends Record> implements Game {
             case PUT_HANDLE -> calls.putHandle(key);
             case PUT_IF_ABSENT -> calls.putIfAbsent(key);
             case REMOVE -> calls.remove(key);
-            case COMPARE_AND_SET -> calls.compareAndSet(key);
+            case COMPARE_AND_SET -> {
+                // A mismatch ends the whole transaction, so that must be this call's own.
+                if (turn.isTransaction() || turn.random.chance(40)) calls.compareAndSet(key);
+                else calls.putIfAsPeeked(key, key(turn.random));
+            }
             case UPDATE -> calls.update(key);
             case SET -> calls.set(key);
             case MOVE -> turn.transact(() -> calls.move(key, key(turn.random)));
