@@ -1,0 +1,38 @@
+# Peek and expect
+
+**Decision.** `tx.peek()` is a read-only scope on the attempt's own handles. `tx.expect` puts into the commit the guard that a read would have left, and the client finds out afterwards whether that is what failed (X14). The protocol does not change.
+
+**The problem.** In [the planning bench](planning-bench.md), a replan that chose among 20 voyages committed a twentieth as often as one that did not. An optimiser that thought for a second never committed, and its place in the queues took the others' p99 to half a second. Both depended on everything that they had looked at.
+
+## Options
+
+- **`scope.get` in the body** was an unvalidated read already. But it has a deadline of its own, its handles pile up through every attempt, and nothing stops a write on it.
+- **A new guard whose failure names itself** would save the reads after a conflict, at the price of a new operation in logs and an upgrade. Conflicts are 1% of attempts in the plain replan, so it was not built.
+- **A validated read at the call, and a comparison in the client,** is simplest. But a change after the call runs the body again, which for the optimiser is another second, and the read costs a request.
+- **Believing the read that follows a conflict** is wrong: the expected value may have come from a read that is stale too, and then no serial order explains the exception. So a mismatch is validated with the attempt's reads, as a refused add is. The price is that a field which changes yet again in that moment runs the body again.
+- **A key's guard** needs its leaf and the leaf's tag, so the key is looked up, but only once the body has returned. The same path serves fields that have several stored forms, or that older objects lack, where a guard on bytes could fail for ever while every read agreed.
+- **A shard accepts a guard on an immutable object.** The typed call knows from the record. The untyped one reads the object. A `GROW` of nothing would have been refused too, but would turn a transaction that only reads into a write.
+
+## What it gains
+
+`./driftwood planning --node-cores 0-7 --planner-cores 8-15 --callers 256 --warm-up 10 --seconds 6`, three runs of each in turn on a 32-core EPYC, with uniform keys. Both sides have the two changes of the next section. A second cluster ran on the other 16 cores until the choosing job or so. Every audit passed.
+
+| | with validated reads | with `peek` and `expect` |
+|---|---|---|
+| choosing: commits a second | 717, 703, 681 | 9,600, 8,950, 9,119 |
+| requests for each | 186, 189, 194 | 50, 50, 50 |
+| attempts for each | 3.5 | 1.15, 1.14, 1.12 |
+| p99, ms | 897, 998, 1,069 | 95, 105, 100 |
+| the optimiser's calls that committed | 0 of 6 | 18 of 18, each at its first attempt |
+| the others' p99 beside it, ms | 492, 481, 482 | 6.3, 7.3, 8.6 |
+| the others' p99 before it began, ms | 7.3, 6.7, 7.2 | 6.5, 5.7, 5.3 |
+
+The aim was that the others' p99 rises by under a fifth. It changed by -3%, +29% and +62%, so **that is missed in two runs of three.** Each figure rests on the slowest 60 of 6,000 calls, and the cause was not traced.
+
+Choosing still takes 50 requests, of which 20 are the peeks and 14.5 the replan. The rest was not counted. The likely cause is that a peek of a whole voyage waits for the adds in progress, and holds back new ones (X10), and that every caller chooses the same emptiest voyages. A read of the last committed value, which waits for nothing, would need a new kind of frame.
+
+## Two small changes to the indexed replan
+
+- A transaction's new objects go to the shard of the first map entry that it writes, in preference to that of the first counter that it adds to. A plan then lies beside its order, and not beside a voyage.
+- A put to an indexed map takes the old keys from an immutable value that the transaction has read already.
+
