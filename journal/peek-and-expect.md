@@ -36,3 +36,4 @@ Choosing still takes 50 requests, of which 20 are the peeks and 14.5 the replan.
 - A transaction's new objects go to the shard of the first map entry that it writes, in preference to that of the first counter that it adds to. A plan then lies beside its order, and not beside a voyage.
 - A put to an indexed map takes the old keys from an immutable value that the transaction has read already.
 
+**Neither has been timed by itself.** The run that was to do so lost those lines to a filter on its output. With both, and with `expect`, a replan takes 14.5 requests, where the baseline's took 18.7.
