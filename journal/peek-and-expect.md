@@ -36,4 +36,17 @@ Choosing still takes 50 requests, of which 20 are the peeks and 14.5 the replan.
 - A transaction's new objects go to the shard of the first map entry that it writes, in preference to that of the first counter that it adds to. A plan then lies beside its order, and not beside a voyage.
 - A put to an indexed map takes the old keys from an immutable value that the transaction has read already.
 
-**Neither has been timed by itself.** The run that was to do so lost those lines to a filter on its output. With both, and with `expect`, a replan takes 14.5 requests, where the baseline's took 18.7.
+Indexed replans with 100,000 orders and 256 callers, in three runs of 5 s. Two clusters ran at once. Rows accumulate, and only rows on the same cores ran in turn. The halves of the machine may differ, so the step from the second row to the third is not a clean comparison.
+
+| | cores | commits a second | requests for each |
+|---|---|---|---|
+| neither | 16-31 | 10,843, 11,046, 10,673 | 18.6 to 18.8 |
+| beside the map entry | 16-31 | 12,291, 10,117, 10,794 | 18.2 to 18.3 |
+| and the value reused | 0-15 | 13,225, 12,900, 13,131 | 17.1 to 17.3 |
+| and `expect` | 0-15 | 15,007, 14,314, 14,159 | 14.2 to 14.3 |
+
+The first change saves half a request, and **its gain in commits is within the noise.** It is kept for that half request. The second saves one. An earlier run lost these lines to a filter on its output.
+
+## What the simulator catches
+
+It catches `mismatch-believed` at seed 5, and `expectation-not-checked` at seed 24. A third bug left out the guards of a key's look-up, so that the key could change just before the commit. **It survived 300 seeds,** so no test is known to cover that window, and the patch was not kept.
