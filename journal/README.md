@@ -42,6 +42,7 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Leases of messages](message-leases.md) | Keep a message in its channel until it is acknowledged, which a commit can do | Three kills of a worker lost 32 of 10,000 jobs, and three open bugs had proofs that the old contract could not be kept |
 | [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 | [Receiving in a transaction](receiving-in-a-transaction.md) | A body blocks for its message, or acknowledges a lease | Five rules for whether a future's value was seen each lost a message or refused a commit |
+| [Peek and expect](peek-and-expect.md) | Read without validating, and guard without reading | Choosing among 20 voyages is 13 times as fast, and the optimiser commits |
 
 ## Replication and storage
 
@@ -171,6 +172,9 @@ To start with, read [the barrier](barrier-and-termination.md), [the replication 
 | [Seeing what goes wrong at scale](seeing-scale.md) | Count relayed routes and waits in line, and give the simulator stalls | The collapse at 400 nodes could only be guessed at |
 | [The planning service in the bench](planning-bench.md) | One load and one audit, for Driftwood and Valkey, with `4171a986` as the baseline | A service written from the manual committed a tenth of what the benchmark did |
 | [A steadier search](steady-search.md) | Walk a staircase of probes, and do not bisect | One bad probe moved the answer by a third |
+| [Decoding an entry once](decode-once.md) | The look-ahead skips the references of puts | It gained 9 to 11% of applying, and five other designs gained nothing |
+| [Routes that hold](routes-hold.md) | Urgent links get three turns in four, and patience counts the line | On 400 simulated routers, p99 fell from 175 ms to 61 |
+| [Congestion](congestion.md) | A process has a budget of packets only once it has seen a queue | With a round trip of 1 ms, a simulated p99 fell from 24 ms to 9.4 |
 
 ## Testing
 
