@@ -42,6 +42,8 @@ Four kinds of old disk passed with no reboot, and the cluster served old data fr
 | One from the moment before a node went back to 0.1.0 | Open. That release keeps no anchor, and drops the found ends from the record of starts. Nothing then says whether it ran on this disk or on a snapshot. |
 | A directory from `restore`, put back after its cluster had run | Open. A disk with a founding's plan is not judged, and an anchor does not say whose founding it saw. |
 
+A second reading found no way for that fix to condemn a current disk, and left one doubt: a suspended member that no loop has published yet would not be waited for.
+
 No current disk was called old: after kills during starts, a wiped and re-made cluster, exact copies, a change of loops, a restore beside the originals, or a way back to 0.1.0 and forward again.
 
 ## Piling up

@@ -551,7 +551,7 @@ Where an entry says that its cost was not measured, that is of the fix alone. [t
 | [silences-add-up-over-a-pause](silences-add-up-over-a-pause.md) | a program's silences on either side of a pause of the directory added up | fixed |
 | [silences-add-up](silences-add-up.md) | a program's silences on either side of an outage of the directory added up | fixed |
 | [skewed-stop-needs-salvage](skewed-stop-needs-salvage.md) | nodes that were stopped in turn needed a salvage, with two whole disks of three | fixed |
-| [slow-disk-stays-damaged](slow-disk-stays-damaged.md) | damage is not mended in time on a disk that is far behind its load | open |
+| [slow-disk-stays-damaged](slow-disk-stays-damaged.md) | damage is not mended in time on a disk that is far behind its load | no longer shown |
 | [slow-election-after-stop](slow-election-after-stop.md) | a rolling restart on crowded cores failed calls | fixed |
 | [slow-load-no-longer-halved](slow-load-no-longer-halved.md) | a load over a slow link failed where it used to go on in smaller chunks | fixed |
 | [slow-operator-starved](slow-operator-starved.md) | listing the roots makes a farther operator's commands fail | open |

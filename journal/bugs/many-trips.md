@@ -5,7 +5,7 @@
 **Found by** the simulator. It is what [slow-failover](slow-failover.md) left.
 
 **How it showed.** With frames of up to 20 ms, plans, and a node paused, 21 seeds of 6,000 had a call that took over 580 ms. None took over 690. `PauseTest` allows 3 in its 200.
-It is the same from run to run, but a change of schedule draws its seeds anew, and by arithmetic one change in 170 then fails it.
+It is the same from run to run, but a change of schedule draws its seeds anew. At that rate, one change in 170 failed it.
 
 It has since become five times as common, at some commit up to `d0293a16` that has not been found. Of the first 800 seeds, 15 are over at `d0293a16` and 16 after the changes for 0.2.0. The medians are 395 and 392 ms, and the 90th percentiles 506 and 512.
 That is 1.9%, and the test allows 1.5%. The release passed with exactly 3 of its 200, and the new schedule has 5: seeds 45, 91, 97, 115 and 132. In five of six such seeds that were read, the slowest call was a migration.
@@ -28,7 +28,8 @@ If a move that waits for one other counted as overtaken too, the first three wou
 A shorter election timeout would help all twelve, and was not tried: it would depose leaders that are only busy.
 
 **Tests.** `PauseTest.aMoveBehindAnotherAddsLittleToo` is expected to fail. It needs no lucky seed: in 300 seeds its scene took 609 to 807 ms, and it tries ten.
-`deliveriesAndMovesAddLittleToASlowElection` is now expected to fail too, with its seeds and its limit unchanged. So the 580 ms mark is no longer enforced for 197 seeds of 200. `andNoMoreThanInTheLastRelease` enforces it for 192, and bounds the 90th percentile and the longest wait,
-which is looser at that one point. The cure is to find the lost trip, and then to remove the annotation.
+`deliveriesAndMovesAddLittleToASlowElection` is now expected to fail too, with its seeds and its limit unchanged. So the 580 ms mark is no longer enforced for 197 seeds of 200. `andFewWaitsAreFarOverThatMark` enforces it for 192, and bounds the 90th percentile and the longest wait,
+which an independent check judged looser: a tail twice as large would pass it two times in three. About every second change of schedule will make the first test pass by luck, and so fail the build.
+The cure is to find what made the tail grow after `14b47cb3`, and then to remove the annotation.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by** the simulator, in seed 7005571: "cycles do not complete under load". It has not been seen on real processes.
+**Found by** the simulator, in seed 7005571: "cycles do not complete under load". It has not been seen on real processes. Since the schedule changed for 0.2.0, the seed fails with "cycles stop in a clean outage", which has not been traced anew.
 
 **Cause.** The seed's queue holds 10 references, where production's holds two million. An earlier trace blamed its overflows, each of which gives a cycle up.
 

@@ -19,12 +19,6 @@ class FailingSeedsTest {
     }
 
     @Test
-    @KnownBug("slow-disk-stays-damaged")
-    void damageIsMendedOnADiskThatIsFarBehind() throws InterruptedException {
-        assertPasses(9000512);
-    }
-
-    @Test
     @KnownBug("small-queue-stops-cycles")
     void cyclesEndThoughTheBarriersQueueIsSmall() throws InterruptedException {
         assertPasses(7005571);

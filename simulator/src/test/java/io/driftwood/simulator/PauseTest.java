@@ -53,9 +53,9 @@ class PauseTest {
         assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
     }
 
-    /** While that is open, this keeps the same waits from growing: one more round trip in each would fail it. */
+    /** While that is open, this puts a looser bound on the same waits. */
     @Test
-    void andNoMoreThanInTheLastRelease() {
+    void andFewWaitsAreFarOverThatMark() {
         long[] waitsMs = WithPlans.WAITS_MS;
         assertTrue(waitsMs[180] <= 530 && waitsMs[191] <= 580 && waitsMs[199] <= 750, Arrays.toString(waitsMs));
     }
