@@ -41,3 +41,19 @@ Calls wait while only one domain answers. That is new for a shard that is spread
 `TwoDomainsTest` has each clause, and `HostsTest` the original scene. In a quarter of the simulator's seeds the machines share domains, and `DomainCheck` compares what leaders serve with what disks have synced.
 Its first version looked only at the groups in each node's map, and failed seed 5 wrongly: a founder can acknowledge a new shard's entries before its map has the shard.
 Seeds seldom hold a leader for as long as an election timeout, so the waiting itself rests on the scripted tests. The planted bugs are `confirmed-from-one-domain`, which seed 37 caught, and the scripted `established-in-one-domain`, `served-with-no-placement` and `new-leader-serves-from-one-domain`.
+
+## What the round's fixes cost the replan
+
+The baseline `4171a986` and `f6697ed4` took turns on a 32-core AMD EPYC, in two sets of three runs, of 10 s and of 6 s. The later build has this rule, anchors, and the first changes to applying and routing, so this is no figure for the rule alone.
+
+`./driftwood bench --plain --node-cores 0-7 --planner-cores 8-15 --rate 180000 --warm-up 15 --seconds 6`
+
+| | `4171a986` | `f6697ed4` |
+|---|---|---|
+| p50 in ms, first set | 5.8, 3.7, 3.7 | 4.9, 13.0, 8.1 |
+| p99 in ms, first set | 221, 7.8, 7.8 | 11.4, 34.9, 27.7 |
+| p50 in ms, second set | 6.5, 4.3, 4.5 | 3.9, 6.3, 3.4 |
+| p99 in ms, second set | 27.7, 8.6, 10.0 | 8.6, 31.5, 6.9 |
+| replans for a second of the nodes' time, second set | 33,725; 31,031; 30,706 | 32,140; 34,406; 32,927 |
+
+Nothing was missed or wrong. The first set looked like a regression, and did not record the disk. In the second, the slow run of each build was the one whose disk stalled, and the others were no slower than before. So no cost is shown, but four of the later build's six runs missed 10 ms, against three.
