@@ -82,6 +82,12 @@ each_module() {
 # Runs that share a module must not share Surefire's scratch directory.
 in_system_tests() { part "$1" on "$2" 0 test_module system-tests "-DtempDir=surefire-$1" "${@:3}"; }
 
+# with_own_clusters NAME CORES AT_ONCE OPTION...
+with_own_clusters() {
+  in_system_tests "$1" "$2" -Djunit.jupiter.execution.parallel.config.strategy=fixed \
+    "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$3" "${@:4}"
+}
+
 compile_for_tests() {
   rm -rf "$jars/io/driftwood"
   maven_apart "$jars" --no-transfer-progress -T 1C -DskipTests install "$@" ${options[@]+"${options[@]}"}
@@ -97,15 +103,15 @@ whole_suite() {
   if $side_by_side && command -v taskset >/dev/null; then divide_cores; fi
   each_module
   in_system_tests system-tests "$shared_cores" -DexcludedGroups=timed,own-cluster "-DforkCount=$(one_for_every 8)"
-  in_system_tests own-clusters "$shared_cores" -Dgroups=own-cluster -DexcludedGroups=timed \
-    -Djunit.jupiter.execution.parallel.config.strategy=fixed \
-    "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$(one_for_every 4)"
+  with_own_clusters own-clusters "$shared_cores" "$(one_for_every 4)" -Dgroups=own-cluster -DexcludedGroups=timed,releases
   part example on "$shared_cores" 0 test_example
   part peers on "$shared_cores" 0 peers
-  # These two take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
+  # These three take turns on the cores that are set apart. Many embedded tests judge deadlines too, though only to the second.
   in_system_tests timed "$own_cores" -Dgroups=timed -Djunit.jupiter.execution.parallel.enabled=false
   ! $side_by_side || wait $!
   part embedded on "$own_cores" 0 test_module embedded "-DforkCount=$(one_for_every 6)"
+  ! $side_by_side || wait $!
+  with_own_clusters releases "$own_cores" "$(one_for_every 8)" -Dgroups=releases
 }
 
 quick_tier() {

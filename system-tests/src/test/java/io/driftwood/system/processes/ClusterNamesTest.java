@@ -16,9 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Programs and commands name their cluster, also while its nodes are of the last release that told them no name. */
+@Tag("releases")
 class ClusterNamesTest extends ClusterCase {
     private static final String NAMELESS_RELEASE = "d0293a16";
 

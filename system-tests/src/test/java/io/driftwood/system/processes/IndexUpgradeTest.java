@@ -33,12 +33,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A lambda, an {@code ofEach} and an accessor that was stored as a lambda go through an upgrade with no stop. The earlier nodes and client are
  * the release's own.
  */
+@Tag("releases")
 class IndexUpgradeTest extends ClusterCase {
     private static final String NAME = "indexed";
 

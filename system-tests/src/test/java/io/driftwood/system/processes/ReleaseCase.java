@@ -16,11 +16,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
 
-/** Has an earlier release write a local cluster under load, and this build check that all that was confirmed is there. */
+/**
+ * Has an earlier release write a local cluster under load, and this build check that all that was confirmed is there. A test has longer
+ * than others, since it may have to build two releases, and then starts up to eight clusters in turn.
+ */
+@Tag("releases")
+@Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class ReleaseCase extends ClusterCase {
     static final int NODES = 4;
     static final Path PROGRAMS = Path.of("src/test/resources").toAbsolutePath();

@@ -29,9 +29,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The manual's steps, from the last release's own nodes, commands and client to this build's. */
+@Tag("releases")
 class RollingUpgradeTest extends ClusterCase {
     private static final String NAME = "rolling";
     private static final String LAST_RELEASE = "d0293a16";
