@@ -23,6 +23,7 @@ public final class TransactionParticipant {
     private final Mutator mutator;
     private final LockTable locks;
     private final EffectWriter writer;
+    private long skippedObjects;
 
     public TransactionParticipant(ShardParts parts) {
         this.heap = parts.heap();
@@ -75,5 +76,11 @@ public final class TransactionParticipant {
         int at = image.position();
         int size = ObjectLayout.skip(image);
         if (size <= heap.blankRoom(blank)) heap.fill(Refs.slot(blank), image.array(), at, size);
+        else skippedObjects++;
+    }
+
+    /** How many delivered objects this member has passed over, repeats included. It is not replicated, and never falls. */
+    public long skippedObjects() {
+        return skippedObjects;
     }
 }
