@@ -30,8 +30,11 @@ final class AsyncApplier {
         boolean take(Reader piece, long deadlineNs);
     }
 
-    /** M4. The thread is shared, and another group's follower can't take over as leader until it has had its turn. */
-    private static final long SLICE_NS = 20_000_000;
+    /** M4. The thread is shared with the leaders' marks, and another group's follower can't take over until it has had its turn. */
+    private static final long STEP_NS = 1_000_000;
+
+    /** The machine then goes back to the loop. Were that after each step, a loop with long turns would starve its followers. */
+    private static final long SLICE_NS = 20 * STEP_NS;
 
     private final Loop loop;
     private final StateMachine machine;
@@ -39,13 +42,14 @@ final class AsyncApplier {
     private final Reader all = new Reader();
     private final Packed entry = new Packed();
     private final Packer packer = new Packer();
-    private final Runnable giveSlice = this::giveSlice;
+    private final BooleanSupplier giveStep = this::giveStep;
     private final Runnable sliceEnded = this::sliceEnded;
     private Taker taker = (_, _) -> true;
     private Runnable afterwards = () -> {};
     private Runnable applied = () -> {};
     private Writer entries = new Writer();
     private int takenBytes;
+    private long sliceEndsNs;
     private State state = State.IDLE;
 
     /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
@@ -97,7 +101,8 @@ final class AsyncApplier {
 
     private void offloadSlice() {
         isSliceOver = false;
-        loop.offload(giveSlice, sliceEnded);
+        sliceEndsNs = loop.nanoTime() + SLICE_NS;
+        loop.offloadSteps(giveStep, sliceEnded);
     }
 
     private void sliceEnded() {
@@ -113,12 +118,14 @@ final class AsyncApplier {
         }
     }
 
-    private void giveSlice() {
-        long deadlineNs = loop.nanoTime() + SLICE_NS;
+    private boolean giveStep() {
+        long deadlineNs = loop.nanoTime() + STEP_NS;
         all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
         while (all.hasMore() && taker.take(packer.unpack(entry.read(all)), deadlineNs)) takenBytes = all.position();
         if (takenBytes == entries.length()) afterwards.run();
+        else if (loop.nanoTime() - sliceEndsNs < 0) return true;
         isSliceOver = true;
+        return false;
     }
 
     /** Freeing the machine's memory under the other thread would crash the process. */

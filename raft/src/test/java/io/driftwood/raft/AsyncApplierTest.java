@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,8 @@ class AsyncApplierTest implements Loop {
     private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
     private final List<String> events = new ArrayList<>();
     private boolean mustWait;
+    private long nowNs;
+    private long takeNs = 20_000_000;
 
     @Test
     void itPausesBetweenSlicesWhileACheckpointIsFarBehind() {
@@ -44,6 +47,16 @@ class AsyncApplierTest implements Loop {
         assertFalse(slow.isApplying());
     }
 
+    @Test
+    void withinASliceItGivesWayToOtherWorkAndNeedsNoTurnOfTheLoop() {
+        takeNs = 1_000_000;
+        mustWait = true;
+        start("slow", 3);
+        offload(() -> events.add("other"), () -> {});
+        while (!steps.isEmpty()) steps.remove().run();
+        assertEquals(List.of("slow", "other", "slow", "slow", "slow is done"), events);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMachineThatIsClosedIsGivenNoMore(boolean sliceIsOver) {
@@ -60,6 +73,7 @@ class AsyncApplierTest implements Loop {
         AsyncApplier.Taker taker = (entry, _) -> {
             assertEquals(7, entry.u8());
             events.add(name);
+            nowNs += takeNs;
             return events.stream().filter(name::equals).count() == slices;
         };
         applier.start(taker, () -> {}, () -> events.add(name + " is done"));
@@ -67,16 +81,16 @@ class AsyncApplierTest implements Loop {
     }
 
     @Override
-    public void offload(Runnable work, Runnable then) {
+    public void offloadSteps(BooleanSupplier step, Runnable then) {
         steps.add(() -> {
-            work.run();
-            steps.add(then);
+            if (step.getAsBoolean()) offloadSteps(step, then);
+            else steps.add(then);
         });
     }
 
     @Override
     public long nanoTime() {
-        return 0;
+        return nowNs;
     }
 
     @Override

@@ -4,14 +4,18 @@ import io.driftwood.wire.Invariants;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the work that a loop offloads, in order. Not an executor: those share a lock with their thread, so the loop would wait
+ * Runs the work that a loop offloads, round robin. Not an executor: those share a lock with their thread, so the loop would wait
  * whenever that thread lost its core. Callers have one piece of work out at a time.
  */
 final class OffloadThread {
-    private final Queue<Runnable> work = new ConcurrentLinkedQueue<>();
+    /** Work whose steps have had the thread for this long goes to the back of the queue. */
+    private static final long QUANTUM_NS = 500_000;
+
+    private final Queue<BooleanSupplier> work = new ConcurrentLinkedQueue<>();
     private @Nullable Thread thread;
     private volatile boolean closed;
 
@@ -22,19 +26,25 @@ final class OffloadThread {
         thread.start();
     }
 
-    /** On the loop. */
-    void submit(Runnable task) {
+    /** On the loop. The step is run until it returns false. */
+    void submit(BooleanSupplier step) {
         Invariants.check(thread != null, "only a node's loop offloads work");
-        work.add(task);
+        work.add(step);
         LockSupport.unpark(thread);
     }
 
     private void run() {
         while (!closed || !work.isEmpty()) {
-            Runnable task = work.poll();
-            if (task == null) LockSupport.park(this);
-            else task.run();
+            BooleanSupplier step = work.poll();
+            if (step == null) LockSupport.park(this);
+            else if (runQuantum(step)) work.add(step);
         }
+    }
+
+    private static boolean runQuantum(BooleanSupplier step) {
+        long endNs = System.nanoTime() + QUANTUM_NS;
+        while (step.getAsBoolean()) if (System.nanoTime() - endNs >= 0) return true;
+        return false;
     }
 
     /** What has been submitted still runs. */

@@ -1,5 +1,6 @@
 package io.driftwood.platform;
 
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The one thread that owns an {@link Actor}: its clock, its timers and its luck. */
@@ -36,7 +37,17 @@ public interface Loop {
      * must leave alone what the work touches. Of this interface the work may use only {@link #nanoTime}.
      */
     default void offload(Runnable work, Runnable then) {
-        work.run();
+        offloadSteps(
+                () -> {
+                    work.run();
+                    return false;
+                },
+                then);
+    }
+
+    /** The same for work that is done a step at a time, for as long as the step returns true. Other work may come in between. */
+    default void offloadSteps(BooleanSupplier step, Runnable then) {
+        for (boolean more = true; more; ) more = step.getAsBoolean();
         schedule(0, then);
     }
 
