@@ -21,6 +21,9 @@ final class AttemptReads extends Readings<View> {
     /** X11: whether they go without term checks. */
     boolean allowsStale;
 
+    /** The attempt may guess for as long as it has so much time left. */
+    long minLeftToGuessNs = Long.MAX_VALUE;
+
     boolean hasEnded;
 
     AttemptReads(HandleOwner owner, LongSupplier dueNs, boolean allowsStale) {

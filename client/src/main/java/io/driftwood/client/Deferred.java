@@ -12,4 +12,7 @@ public interface Deferred {
 
     /** The attempt has committed. */
     default void committed() {}
+
+    /** The attempt has lost a conflict, since its body returned. */
+    default void lost() {}
 }

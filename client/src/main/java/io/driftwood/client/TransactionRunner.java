@@ -26,6 +26,9 @@ final class TransactionRunner<T extends @Nullable Object> {
     private static final long MIN_ROOM_PAUSE_NS = 10 * MS;
     private static final long MAX_ROOM_PAUSE_NS = 250 * MS;
 
+    /** A wrong guess runs the body again, which costs a slow one far more than to look. */
+    private static final long MAX_GUESSER_AGE_NS = 100 * MS;
+
     private final HandleOwner scope;
     private final Engine engine;
     private final TransactionLeases leases;
@@ -34,6 +37,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** A quarter before the deadline. A commit that takes no locks spends the first half waiting at the full shard. */
     private final long seeksRoomUntilNs;
 
+    private final long minLeftToGuessNs;
     private long roomPauseNs;
     /** Whether the latest commit was refused for want of room, and another attempt may fare better. */
     private boolean seeksRoom;
@@ -68,6 +72,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
         this.retries = retries;
         seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
+        minLeftToGuessNs = timeoutNs - Math.min(MAX_GUESSER_AGE_NS, timeoutNs / 8);
         attemptStartNs = firstDeadlineNs - timeoutNs;
     }
 
@@ -236,6 +241,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         Attempt(CompletableFuture<T> outcome) {
             this.outcome = outcome;
             tx.readings.contender = contender;
+            if (isFirstAttempt && retries) tx.readings.minLeftToGuessNs = minLeftToGuessNs;
         }
 
         void await(CompletableFuture<T> body) {
@@ -501,6 +507,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             try {
                 // After a conflict the claim stands, and so keeps its place.
                 if (!(failure instanceof ConflictException)) withdrawClaim();
+                else tx.lost();
                 if (!retries) leases.releaseAll();
                 if (failure != null) owner.fail();
                 // An attempt holds all that it has read, which should not wait for the JVM's collector without need.
