@@ -33,6 +33,10 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     private @Nullable DriftwoodException failure;
     private OpenCalls.@Nullable Room room;
 
+    // Where it is among the open calls, from when the loop has taken it until it completes.
+    private @Nullable Object @Nullable [] page;
+    private int line;
+
     CallFuture() {
         blockingCall = BlockingCalls.current();
     }
@@ -40,6 +44,40 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     /** A further step of the same call, for the loop to make. */
     CallFuture(CallFuture<?> call) {
         blockingCall = call.blockingCall;
+    }
+
+    final boolean isListed() {
+        return page != null;
+    }
+
+    final void listedAt(@Nullable Object[] page, int line) {
+        this.page = page;
+        this.line = line;
+    }
+
+    final void strikeOff() {
+        @Nullable Object[] listedOn = page;
+        if (listedOn == null) return;
+        listedOn[line] = null;
+        page = null;
+    }
+
+    @Override
+    public boolean complete(@Nullable T value) {
+        strikeOff();
+        return super.complete(value);
+    }
+
+    @Override
+    public final boolean completeExceptionally(Throwable failure) {
+        strikeOff();
+        return super.completeExceptionally(failure);
+    }
+
+    @Override
+    public final boolean cancel(boolean mayInterruptIfRunning) {
+        strikeOff();
+        return super.cancel(mayInterruptIfRunning);
     }
 
     /** Before the call starts. False if its request does not fit. */
@@ -79,9 +117,15 @@ class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implem
     void overdue(String why, Runnable onAsked) {
         if (isSettled) return;
         waiting = new CallFuture<>();
+        @Nullable Object[] listedOn = page;
+        page = null;
         // Another thread may have cancelled, even at this very moment, and then nobody would have the second future.
         if (!settle(null, new OutcomeUnknownException("the call may yet take effect, but " + why, waiting, onAsked)))
             waiting = this;
+        if (listedOn == null) return;
+        listedOn[line] = waiting;
+        waiting.listedAt(listedOn, line);
+        if (waiting.isDone()) waiting.strikeOff();
     }
 
     private boolean settle(@Nullable T value, @Nullable DriftwoodException failure) {

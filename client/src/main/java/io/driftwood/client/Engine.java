@@ -58,7 +58,7 @@ final class Engine implements Actor {
     final Map<Long, CompletableFuture<Void>> redeems = new ConcurrentHashMap<>();
 
     private final int index;
-    private final Mailbox mailbox;
+    private final Mailbox<CallFuture<?>> mailbox;
     /** Null on somebody else's loop, where the JVM's collections must not decide what happens. */
     private final @Nullable EventLoop ownLoop;
 
@@ -109,7 +109,7 @@ final class Engine implements Actor {
         this.loop = loop;
         this.ownLoop = ownLoop;
         listener = options.listener;
-        mailbox = new Mailbox(wake);
+        mailbox = new Mailbox<>(wake, openCalls::add);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(
                 loop,
@@ -154,7 +154,7 @@ final class Engine implements Actor {
 
     /** For work that must not be refused. There is at most one piece for each handle, scope or transaction that the caller made. */
     void post(Runnable work) {
-        if (!stopped) mailbox.post(work, Integer.MAX_VALUE);
+        if (!stopped) mailbox.post(work, null, Integer.MAX_VALUE);
     }
 
     /** The promise is kept until it completes. Work that has no outcome is for {@link #post}. */
@@ -163,9 +163,8 @@ final class Engine implements Actor {
     }
 
     private void start(Runnable call, CallFuture<?> promise, int maxWaiting) {
-        if (ownLoop != null) openCalls.add(promise);
         if (stopped) promise.failed(whyStopped());
-        else if (!mailbox.post(call, maxWaiting)) promise.failed(BEHIND);
+        else if (!mailbox.post(call, promise, maxWaiting)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
         else if (stopped) promise.failed(whyStopped());
     }
@@ -235,7 +234,7 @@ final class Engine implements Actor {
     /** A caller's thread leaves it to the loop, where a listener that blocks cannot keep the call from ending. */
     private void tell(Runnable event) {
         if (ownLoop == null || stopped || isOnLoop()) listenerQueue.tell(event);
-        else mailbox.post(() -> LoopThread.callBack(() -> listenerQueue.tell(event)), MAX_WAITING_CALLS);
+        else mailbox.post(() -> LoopThread.callBack(() -> listenerQueue.tell(event)), null, MAX_WAITING_CALLS);
     }
 
     /** On the caller's thread. A call's wait for the loop counts, since on a busy machine that can be long. */
@@ -263,6 +262,7 @@ final class Engine implements Actor {
         }
         // A task that throws has left the mailbox, and those behind it have calls to end too.
         do {
+            openCalls.makeRoomInRoster();
             try {
                 stop();
             } catch (RuntimeException | Error halfDone) {

@@ -2,9 +2,8 @@ package io.driftwood.client;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
-import java.util.LinkedHashSet;
+import io.driftwood.client.internal.threads.Roster;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +17,18 @@ final class OpenBodies {
     private static final long PERIOD_NS = 100 * MS;
 
     interface Body {
+        /** See {@link Roster}. */
+        void listedAt(@Nullable Object[] page, int line);
+
         long dueNs();
+
+        /** From now on the end of its future is ignored. False if that has come already. */
+        boolean stopWaiting();
 
         void abandon(Throwable why);
     }
 
-    private final Set<Body> open = new LinkedHashSet<>();
+    private final Roster<Body> open = new Roster<>(body -> false);
     private final LongSupplier clock;
     private final LongFunction<CallFuture<Void>> timer;
     private boolean isTimerSet;
@@ -35,6 +40,8 @@ final class OpenBodies {
 
     void add(Body body) {
         synchronized (this) {
+            open.makeRoom();
+            body.listedAt(open.page(), open.line());
             open.add(body);
             if (isTimerSet) return;
             isTimerSet = true;
@@ -42,28 +49,21 @@ final class OpenBodies {
         setTimer();
     }
 
-    /** False if it has been abandoned. */
-    synchronized boolean remove(Body body) {
-        return open.remove(body);
-    }
-
     private void setTimer() {
         timer.apply(PERIOD_NS).whenDone((none, stopped) -> sweep(stopped));
     }
 
     private void sweep(@Nullable Throwable stopped) {
-        List<Body> late;
-        boolean goesOn;
+        List<Body> all;
         synchronized (this) {
-            long nowNs = clock.getAsLong();
-            late = open.stream()
-                    .filter(body -> stopped != null || nowNs - body.dueNs() >= PERIOD_NS)
-                    .toList();
-            late.forEach(open::remove);
-            goesOn = !open.isEmpty();
-            isTimerSet = goesOn;
+            all = open.members();
+            isTimerSet = !all.isEmpty();
         }
-        if (goesOn) setTimer();
+        long nowNs = clock.getAsLong();
+        List<Body> late = all.stream()
+                .filter(body -> (stopped != null || nowNs - body.dueNs() >= PERIOD_NS) && body.stopWaiting())
+                .toList();
+        if (!all.isEmpty()) setTimer();
         // Each in a callback of its own, since what the application has chained to one may block.
         for (Body body : late)
             timer.apply(0)

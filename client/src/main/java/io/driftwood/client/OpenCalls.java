@@ -2,9 +2,8 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.routing.Way;
+import io.driftwood.client.internal.threads.Roster;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ final class OpenCalls {
     /** Small writes take no lock until they fill one part in so many of the client's share. */
     private static final int UNGROUPED_PARTS = 8;
 
-    private final Set<CallFuture<?>> open = ConcurrentHashMap.newKeySet();
+    private final Roster<CallFuture<?>> open = new Roster<>(CallFuture::isDone);
 
     /** Of this loop's large requests. */
     private final HeapShare ofLoop = new HeapShare();
@@ -98,20 +97,25 @@ final class OpenCalls {
         return ofClient.take(size, room.groups, maxClientBytes) ? room : null;
     }
 
+    /** On the loop, before any of the call's work. Until then the mailbox has it. */
     void add(CallFuture<?> call) {
-        if (!open.add(call)) return;
-        call.whenDone((value, failure) -> {
-            if (call.ofOutcome() != call) add(call.ofOutcome());
-            open.remove(call);
-        });
+        if (call.isDone() || call.isListed()) return;
+        call.listedAt(open.page(), open.line());
+        open.add(call);
     }
 
+    /** See {@link Roster#add}. */
+    void makeRoomInRoster() {
+        open.makeRoom();
+    }
+
+    /** On the loop. */
     int count() {
-        return open.size();
+        return open.members().size();
     }
 
-    /** Nothing says how far they had got. */
+    /** On the loop. Nothing says how far they had got. */
     void failAll(CallFailure why) {
-        for (CallFuture<?> call : open) call.failed(why.afterSending());
+        for (CallFuture<?> call : open.members()) call.failed(why.afterSending());
     }
 }

@@ -235,6 +235,10 @@ final class TransactionRunner<T extends @Nullable Object> {
         private Obstacle.@Nullable Misfit misfit;
         private boolean hasSucceeded;
 
+        // Where it is among the open bodies, while it is.
+        private @Nullable Object @Nullable [] page;
+        private int line;
+
         /** It holds what the commit needs, on the loop that commits. */
         private HandleOwner holder = owner;
 
@@ -248,8 +252,24 @@ final class TransactionRunner<T extends @Nullable Object> {
             boolean isOpen = !body.isDone();
             if (isOpen) engine.openBodies.add(this);
             then(body, (value, failure) -> {
-                if (!isOpen || engine.openBodies.remove(this)) bodyEnded(value, failure);
+                if (!isOpen || stopWaiting()) bodyEnded(value, failure);
             });
+        }
+
+        @Override
+        public void listedAt(@Nullable Object[] page, int line) {
+            this.page = page;
+            this.line = line;
+        }
+
+        @Override
+        public boolean stopWaiting() {
+            synchronized (tx.readings) {
+                if (page == null) return false;
+                page[line] = null;
+                page = null;
+                return true;
+            }
         }
 
         @Override

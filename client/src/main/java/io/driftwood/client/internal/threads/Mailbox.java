@@ -1,6 +1,7 @@
 package io.driftwood.client.internal.threads;
 
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,34 +10,41 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Posting is one compare-and-set onto a stack, which the loop takes whole and reverses. The loop leaves a marker
  * when it goes to sleep, and only the thread that replaces the marker pays to wake it.
+ *
+ * @param <C> a call that a piece of work begins
  */
-public final class Mailbox {
-    private static final Letter ASLEEP = new Letter(() -> {});
+public final class Mailbox<C> {
+    private static final Letter ASLEEP = new Letter(() -> {}, null);
 
     private final AtomicReference<@Nullable Letter> top = new AtomicReference<>(ASLEEP);
     private final Runnable wake;
+    private final Consumer<C> onCall;
     private @Nullable Letter taken;
     private int takenLeft;
 
     private static final class Letter {
         final Runnable work;
+        final @Nullable Object call;
         int depth;
 
         @Nullable
         Letter next;
 
-        Letter(Runnable work) {
+        Letter(Runnable work, @Nullable Object call) {
             this.work = work;
+            this.call = call;
         }
     }
 
-    public Mailbox(Runnable wake) {
+    /** @param onCall is shown each call on the loop, just before its work runs */
+    public Mailbox(Runnable wake, Consumer<C> onCall) {
         this.wake = wake;
+        this.onCall = onCall;
     }
 
     /** From any thread. False if the loop has fallen behind by the limit. */
-    public boolean post(Runnable work, int limit) {
-        Letter letter = new Letter(work);
+    public boolean post(Runnable work, @Nullable C call, int limit) {
+        Letter letter = new Letter(work, call);
         Letter below;
         do {
             below = top.get();
@@ -62,6 +70,7 @@ public final class Mailbox {
             taken = letter.next;
             takenLeft--;
             letter.next = null;
+            if (letter.call != null) onCall.accept((C) letter.call);
             letter.work.run();
         }
     }

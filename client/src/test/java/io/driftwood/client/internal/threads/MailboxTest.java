@@ -13,7 +13,7 @@ class MailboxTest {
     @Test
     void eachThreadsWorkRunsInOrderAndNoWakeUpIsLost() throws InterruptedException {
         Semaphore woken = new Semaphore(0);
-        Mailbox mailbox = new Mailbox(woken::release);
+        Mailbox<Void> mailbox = new Mailbox<>(woken::release, call -> {});
         int each = 100_000;
         int[] next = new int[4];
         for (int t = 0; t < next.length; t++) {
@@ -21,7 +21,7 @@ class MailboxTest {
             new Thread(() -> {
                         for (int i = 0; i < each; i++) {
                             int mine = i;
-                            mailbox.post(() -> assertEquals(mine, next[thread]++), Integer.MAX_VALUE);
+                            mailbox.post(() -> assertEquals(mine, next[thread]++), null, Integer.MAX_VALUE);
                         }
                     })
                     .start();
@@ -36,9 +36,9 @@ class MailboxTest {
     @Test
     void itIsBoundedAndWakesOnce() {
         Semaphore woken = new Semaphore(0);
-        Mailbox mailbox = new Mailbox(woken::release);
-        for (int i = 0; i < 3; i++) assertTrue(mailbox.post(() -> {}, 3));
-        assertFalse(mailbox.post(() -> {}, 3));
+        Mailbox<Void> mailbox = new Mailbox<>(woken::release, call -> {});
+        for (int i = 0; i < 3; i++) assertTrue(mailbox.post(() -> {}, null, 3));
+        assertFalse(mailbox.post(() -> {}, null, 3));
         assertEquals(1, woken.availablePermits());
     }
 }
