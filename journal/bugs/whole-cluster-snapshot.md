@@ -1,6 +1,6 @@
 # whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
 
-**Status.** Open, and narrowed to nodes that have lost their [anchors](../anchors.md), as by a reboot or a move to another machine or container, and to [three kinds of disk that no anchor describes](../anchors.md#what-an-independent-check-found). No cluster can tell in every case, as the arguments below show. Gaps 1 to 5 remain, and gap 6 closed when forced recoveries went ([salvage](../salvage.md)).
+**Status.** Open, and narrowed to nodes that have lost their [anchors](../anchors.md), as by a reboot or a move to another machine or container, or have run on release 0.1.0, which keeps none. No cluster can tell in every case, as the arguments below show. Gaps 1 to 5 remain, and gap 6 closed when forced recoveries went ([salvage](../salvage.md)).
 For a time this was called an assumption, and its tests were deleted. They are back, since confirmed writes are lost.
 
 **Found by** review.
@@ -13,7 +13,7 @@ For a time this was called an assumption, and its tests were deleted. They are b
 [is expired](running-program-snapshot.md). Four gaps in that have been closed: [forgotten-recoveries](forgotten-recoveries.md), [founded-twice](founded-twice.md),
 [excused-past](excused-past.md) and [undone-map](undone-map.md). Six more are below.
 
-**Tests.** Each of gaps 1 to 5 names a test that is expected to fail, in which no machine has an anchor. `AnchorTest` has the same without the reboot, and passes, except for `soAreThoseThatEmptyDisksHaveStoodInFor`. That of gap 6 passes.
+**Tests.** Each of gaps 1 to 5 names a test that is expected to fail, in which no machine has an anchor. `AnchorTest` has the same without the reboot, and passes. That of gap 6 passes.
 
 **Cost.** None.
 

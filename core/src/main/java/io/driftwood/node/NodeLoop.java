@@ -85,9 +85,10 @@ final class NodeLoop implements LoopView {
     }
 
     /** Turns its log into one of the new cluster's. See {@link FoundingSwitch}. */
-    void prepareFor(FoundingPlan plan, int id, Runnable whenDurable) {
+    void prepareFor(FoundingPlan plan, int id, Consumer<Storage> mark, Runnable whenDurable) {
         Storage storage = self.storage();
         FoundingLogs.prepare(plan, storage, id, self::holds);
+        mark.accept(storage);
         if (self.number() == 0) whenDurable(whenDurable);
         else LogOwner.save(plan.map().cluster(), storage, whenDurable);
     }

@@ -8,9 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.recovery.FullRestartRecovery;
-import io.driftwood.testing.KnownBug;
+import io.driftwood.storage.Storage;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -154,9 +155,100 @@ class AnchorTest {
             write();
         }
         restartAll();
+        assertOnlyTheLatestServe(swappedOut);
+    }
+
+    /** An empty disk names no start, so only its address ties it to the anchor of the one that it stood in for. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soAreThoseThatEmptyDisksHaveStoodInFor(boolean restartsFirst) {
+        form(restartsFirst ? 3 : 1);
+        Map<String, Map<String, byte[]>> swappedOut = new TreeMap<>();
+        for (String node : NODES) {
+            cluster.kill(node);
+            swappedOut.putAll(cluster.snapshots(List.of(node)));
+            cluster.putBack(List.of(node), Map.of(node, Map.of()));
+            cluster.start(node);
+            if (restartsFirst) {
+                cluster.run(10 * MS);
+                cluster.kill(node);
+                cluster.start(node);
+            }
+            cluster.awaitSettled(3);
+            write();
+        }
+        if (restartsFirst) restartAll();
+        assertOnlyTheLatestServe(swappedOut);
+    }
+
+    @Test
+    void butNotIfTheEmptyOnesNeverCaughtUpOrWereOfAnotherCluster() {
+        form(1);
+        NODES.forEach(cluster::kill);
+        var own = cluster.snapshots(NODES);
+        for (boolean founds : new boolean[] {false, true}) {
+            for (String node : NODES) cluster.putBack(List.of(node), Map.of(node, Map.of()));
+            cluster.isBeingFounded = founds;
+            NODES.forEach(cluster::start);
+            if (founds) cluster.awaitSettled(3);
+            cluster.run(1000 * MS);
+            NODES.forEach(cluster::kill);
+        }
+        cluster.putBack(NODES, own);
+        NODES.forEach(cluster::start);
+        assertNoneIsTakenForOld();
+        cluster.awaitSettled(3);
+    }
+
+    /** Release 0.1.0 keeps no anchor, and records a start without the ends that the others found. */
+    @Test
+    void soAreThoseFromBeforeARunOfTheLastRelease() {
+        form(1);
+        NODES.forEach(cluster::kill);
+        var snapshots = cluster.snapshots(NODES);
+        cluster.keepsAnchors = false;
+        cluster.recordsStarts = true;
+        NODES.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        for (ServerNode node : cluster.nodes())
+            for (Storage log : node.logs())
+                log.putRecord(
+                        "starts", new Writer().longs(StartHistory.load(log)).toArray(), () -> {});
+        write();
+        cluster.keepsAnchors = true;
+        restartAll();
+        write();
+        assertOnlyTheLatestServe(snapshots);
+    }
+
+    /** These are as `restore` leaves them: a plan, and the logs that it is to be carried out on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soAreThoseOnWhichTheClusterWasFounded(boolean allGoBack) {
+        form(1);
+        Map<String, Map<String, byte[]>> planned = new TreeMap<>();
+        cluster.beforeStart = node -> planned.putAll(cluster.snapshots(List.of(node)));
+        cluster.salvageWithout();
+        cluster.beforeStart = _ -> {};
+        cluster.awaitSettled(3);
+        write();
+        if (allGoBack) {
+            assertOnlyTheLatestServe(planned);
+            return;
+        }
+        for (String node : NODES) {
+            cluster.kill(node);
+            cluster.putBack(List.of(node), planned);
+            cluster.start(node);
+            cluster.awaitSettled(3);
+        }
+        restartAll();
+    }
+
+    private void assertOnlyTheLatestServe(Map<String, Map<String, byte[]>> old) {
         NODES.forEach(cluster::kill);
         var latest = cluster.snapshots(NODES);
-        cluster.putBack(NODES, swappedOut);
+        cluster.putBack(NODES, old);
         NODES.forEach(cluster::start);
         assertNothingIsServed();
         NODES.forEach(cluster::kill);
@@ -164,26 +256,6 @@ class AnchorTest {
         NODES.forEach(cluster::start);
         assertNoneIsTakenForOld();
         cluster.awaitSettled(3);
-    }
-
-    /** An empty disk names no start, so nothing ties it to the anchor of the one that it stood in for. */
-    @Test
-    @KnownBug("whole-cluster-snapshot")
-    void soAreThoseThatEmptyDisksHaveStoodInFor() {
-        form(1);
-        Map<String, Map<String, byte[]>> swappedOut = new TreeMap<>();
-        for (String node : NODES) {
-            cluster.kill(node);
-            swappedOut.putAll(cluster.snapshots(List.of(node)));
-            cluster.putBack(List.of(node), Map.of(node, Map.of()));
-            cluster.start(node);
-            cluster.awaitSettled(3);
-            write();
-        }
-        NODES.forEach(cluster::kill);
-        cluster.putBack(NODES, swappedOut);
-        NODES.forEach(cluster::start);
-        assertNothingIsServed();
     }
 
     @Test
