@@ -67,7 +67,7 @@ public final class View {
         return Refs.isName(idOrName) ? owner.handle(idOrName).id() : idOrName;
     }
 
-    /** The shard that it was read on, which is its {@link Ref#homeShard home} unless it has migrated. */
+    /** The shard that it was read on, which is its {@link Ref#homeShard home} unless it has migrated. An immutable object that a path has led to may give its home even so. */
     public int shard() {
         return shard;
     }

@@ -167,6 +167,7 @@ final class NodeLoop implements LoopView {
                     CENSUS,
                     DELIVER,
                     DELIVER_ACK,
+                    FILLED,
                     INQUIRE,
                     PASSED_READ,
                     CONVOY,

@@ -5,16 +5,20 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.shard.access.Mutator;
+import io.driftwood.shard.commit.TransactionParticipant;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.FilledMessage;
+import io.driftwood.wire.message.MessageBody;
 import java.util.ArrayDeque;
 
 /**
  * X2: a leader logs the deliveries that other shards send it, and acknowledges each once it is applied. New objects are not worth
- * an entry of their own, since readers can take them from the sender's outbox (X4). So they wait briefly for one to ride in.
+ * an entry of their own, since readers can take the sender's copies (X15). So they wait briefly for one to ride in.
  * A decision goes at once, since others are waiting for its locks.
  */
 final class DeliveryReceiver {
@@ -31,6 +35,8 @@ final class DeliveryReceiver {
 
     private final int shard;
     private final Mutator mutator;
+    private final TransactionParticipant participant;
+    private final Routes routes;
     private final ProposalBatcher log;
     private final Loop loop;
     private final Alarm alarm;
@@ -48,11 +54,13 @@ final class DeliveryReceiver {
     private long awaitedUntilNs;
     private long blanksMet;
 
-    DeliveryReceiver(int shard, Mutator mutator, ProposalBatcher log, Loop loop) {
-        this.shard = shard;
-        this.mutator = mutator;
+    DeliveryReceiver(ShardState state, ProposalBatcher log, ShardContext context) {
+        this.shard = state.heap.shard();
+        this.mutator = state.mutator;
+        this.participant = state.participant;
+        this.routes = context.routes();
         this.log = log;
-        this.loop = loop;
+        this.loop = context.loop();
         this.alarm = new Alarm(loop);
         this.hurriesUntilNs = loop.nanoTime();
         this.awaitedUntilNs = hurriesUntilNs;
@@ -99,7 +107,14 @@ final class DeliveryReceiver {
         boolean isAwaited = loop.nanoTime() - awaitedUntilNs < 0;
         var ack = new DeliverAckMessage(shard, head.term(), head.position(), peek.remaining(), isAwaited);
         int source = head.source();
+        long falseBefore = participant.falsePosts();
         if (log.admitsWaiter(Priority.SYSTEM) && log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
-            log.afterApply(() -> from.defer(ack.frame(out, source)));
+            log.afterApply(() -> from.defer(inItsForm(ack, falseBefore).frame(out, source)));
+    }
+
+    /** X15. Another frame's false post may be counted against this one, which costs its home only some copies. */
+    private MessageBody inItsForm(DeliverAckMessage ack, long falseBefore) {
+        boolean isFilled = participant.falsePosts() == falseBefore;
+        return isFilled && routes.map().protocol() >= FilledMessage.SINCE_PROTOCOL ? new FilledMessage(ack) : ack;
     }
 }

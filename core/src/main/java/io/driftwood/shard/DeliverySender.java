@@ -4,14 +4,15 @@ import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.shard.commit.Outbox;
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.FilledMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * X2: a leader sends its {@link Outbox} on, with go-back-N for each destination. A few new objects wait for the last frame's
- * acknowledgement, and so batch: a reader can take them from the outbox meanwhile (X4). A decision leaves at once,
+ * acknowledgement, and so batch: a reader can take their copies meanwhile (X15). A decision leaves at once,
  * since others are waiting for its locks.
  *
  * <p>N9. Where packets are dear, immutable objects are deferred, and do not wait for acknowledgements as well. Anything else
@@ -34,18 +35,8 @@ final class DeliverySender implements Outbox.Listener {
     /** An acknowledgement is not worth an entry of its own, so it waits this long for one to ride in. */
     private static final long RIDE_NS = 20_000_000;
 
-    /**
-     * Where packets are dear, objects stay in the outbox for so long after their acknowledgement. By then the rest of their transaction's objects
-     * have arrived too, so a reader who is sent on to one of them does not find a blank behind it.
-     */
-    private static final long RETAIN_NS = Link.MAX_DEFERRAL_NS + 5_000_000;
-
-    /** The same for a busy stream elsewhere, while that takes little of its room. */
-    private static final long BUSY_RETAIN_NS = 5_000_000;
-
-    private static final int MAX_BUSY_RETAINED_BYTES = Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max() / 3;
-
     private final int shard;
+    private final HomeCopies copies;
     private final ProposalBatcher log;
     private final Routes routes;
     private final Loop loop;
@@ -70,11 +61,6 @@ final class DeliverySender implements Outbox.Listener {
 
         /** The end of the latest frame that was deferred. */
         long deferredEnd;
-
-        /** The acknowledged position that may be logged at {@link #retainedUntilNs}. */
-        long retained;
-
-        long retainedUntilNs;
 
         /** As the destination's latest acknowledgement said. */
         boolean isAwaited;
@@ -102,8 +88,9 @@ final class DeliverySender implements Outbox.Listener {
         }
     }
 
-    DeliverySender(int shard, Outbox outbox, ProposalBatcher log, ShardContext context) {
+    DeliverySender(int shard, Outbox outbox, HomeCopies copies, ProposalBatcher log, ShardContext context) {
         this.shard = shard;
+        this.copies = copies;
         this.log = log;
         this.routes = context.routes();
         this.loop = context.loop();
@@ -133,12 +120,15 @@ final class DeliverySender implements Outbox.Listener {
         return routes.arePacketsDear();
     }
 
-    void acknowledged(DeliverAckMessage ack) {
+    /** @param isFilled whether it came as a {@link FilledMessage} */
+    void acknowledged(DeliverAckMessage ack, boolean isFilled) {
         Stream stream = streams.get(ack.destination());
         long end = ack.position() + ack.bytes();
         // X3. One that has overtaken another says nothing of the gap, which may have been lost.
         if (stream == null || ack.term() != log.term() || ack.position() > stream.acknowledged) return;
         if (end <= stream.acknowledged || end > stream.queue.end()) return;
+        // X15. A home can't check a blank, so any program could post an image for any object.
+        if (!isFilled) copies.disbelieve(ack.destination(), end);
         stream.acknowledged = end;
         stream.sent = Math.max(stream.sent, end);
         stream.waitingSinceNs = loop.nanoTime();
@@ -224,21 +214,8 @@ final class DeliverySender implements Outbox.Listener {
         stream.recipient.sent(routes, destination);
     }
 
-    /** How far the outbox may be emptied now. */
-    private long droppable(Stream stream, long nowNs) {
-        boolean isSlow = isDeferring() || stream.deferredEnd > stream.logged;
-        long end = stream.queue.end();
-        if (!isSlow && (end == stream.acknowledged || end - stream.logged > MAX_BUSY_RETAINED_BYTES))
-            return stream.acknowledged;
-        if (stream.retained <= stream.logged) {
-            stream.retained = stream.acknowledged;
-            stream.retainedUntilNs = nowNs + (isSlow ? RETAIN_NS : BUSY_RETAIN_NS);
-        }
-        return nowNs - stream.retainedUntilNs >= 0 ? stream.retained : stream.logged;
-    }
-
     private void logAcknowledged(Stream stream, long nowNs) {
-        long position = droppable(stream, nowNs);
+        long position = stream.acknowledged;
         if (stream.logged == position) stream.loggedAtNs = nowNs;
         if (stream.logged == position || log.isEmpty() && nowNs - stream.loggedAtNs < RIDE_NS) return;
         Writer record = log.beginRecord(RecordKind.DELIVERED, 10, Priority.SYSTEM);

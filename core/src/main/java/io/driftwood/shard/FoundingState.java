@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.shard.access.LockTable;
+import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.shard.commit.Outbox;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.FoundingPhase;
@@ -52,6 +53,9 @@ final class FoundingState {
         cluster = foundedCluster;
         step = next;
         phase = FoundingPhase.read(record);
+        // X15, H2: their objects may be among the lost.
+        HomeCopies copies = state.outbox.copies();
+        if (copies != null) copies.clear();
         switch (phase) {
             case DROP -> {
                 drop(state);

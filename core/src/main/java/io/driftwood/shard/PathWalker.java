@@ -6,6 +6,7 @@ import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.RequestFailure;
 import io.driftwood.shard.access.Results;
 import io.driftwood.shard.access.Shapes;
+import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
@@ -17,7 +18,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard.
+ * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard and its {@link HomeCopies}.
  *
  * <p>An object is known by a <i>place</i>: the slot of the one that the path begins at, and for any that it finds the
  * complement of its image's offset in the reply, which is quicker to read than the heap.
@@ -32,7 +33,6 @@ final class PathWalker {
     private final ShardState state;
     private final Heap heap;
     private final Results results;
-    private final Reader undelivered = new Reader();
     private byte[] path = NO_PATH;
     private FrameKind frame = FrameKind.READ;
     private int objects;
@@ -106,7 +106,7 @@ final class PathWalker {
     /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
     private int step(long ref, int edge) {
         if (isLeftForLater(ref, edge)) return absent();
-        int place = heap.contains(ref) ? show(ref) : showFromOutbox(ref);
+        int place = heap.contains(ref) ? show(ref) : showCopy(ref);
         if (place == ABSENT) {
             if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
                 passedOn.add(ref, path, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
@@ -155,14 +155,14 @@ final class PathWalker {
         else results.image(slot);
     }
 
-    /** X4: only an immutable object. A mutable one may have been delivered already, and changed since. */
-    private int showFromOutbox(long ref) {
-        if (frame == FrameKind.WRITE || ref == Refs.NULL || !state.outbox.find(ref, undelivered)) return absent();
-        int at = undelivered.position();
-        if (!ObjectLayout.isImmutable(Bytes.i64(undelivered.array(), at))) return absent();
+    /** X15. What the image points to on this shard was exported when it was posted (L1). */
+    private int showCopy(long ref) {
+        HomeCopies copies = state.outbox.copies();
+        if (frame == FrameKind.WRITE || copies == null || ref == Refs.NULL || heap.isLocal(ref)) return absent();
         int replyAt = results.plain().bool(true).length();
-        results.plain().raw(undelivered.array(), at, ObjectLayout.skip(undelivered));
-        return ~replyAt;
+        if (copies.show(ref, results.plain())) return ~replyAt;
+        results.plain().truncate(replyAt - 1);
+        return absent();
     }
 
     private int absent() {

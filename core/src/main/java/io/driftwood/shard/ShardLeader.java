@@ -11,6 +11,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.shard.access.LeaseTable;
 import io.driftwood.shard.access.Pins;
 import io.driftwood.shard.access.RootProtection;
+import io.driftwood.shard.commit.HomeCopies;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -24,6 +25,7 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.CensusMessage;
 import io.driftwood.wire.message.ConvoyMessage;
 import io.driftwood.wire.message.DeliverAckMessage;
+import io.driftwood.wire.message.FilledMessage;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.ProbeAckMessage;
@@ -61,6 +63,7 @@ final class ShardLeader {
     private final Alarm alarm;
     private final Account clientRoots;
     private final CollectorInbox inbox;
+    private final HomeCopies copies;
     private final DeliverySender deliveries;
     private final DeliveryReceiver arrivals;
     private final LockMonitor lockMonitor;
@@ -110,8 +113,9 @@ final class ShardLeader {
         this.collector = state.collector.startLeading(log, clientRoots);
         this.inbox = new CollectorInbox(collector, context);
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context, times.reads());
-        this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
-        this.arrivals = new DeliveryReceiver(group.id(), state.mutator, log, loop);
+        this.copies = new HomeCopies(context.budget().open(Use.COPIES), times.copies());
+        this.deliveries = new DeliverySender(group.id(), state.outbox, copies, log, context);
+        this.arrivals = new DeliveryReceiver(state, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
         this.stuckMoves = new StuckMoves(state, log, startNs);
 
@@ -119,13 +123,14 @@ final class ShardLeader {
         this.census = new MigrantCensus(state, log, context);
         this.hold = new HoldKeeper(state, log, routes);
         this.rootChanges = new RootChangeLogger(state.roots.protection.history, startClockMs, LOG::info);
-        state.outbox.listen(deliveries);
+        state.outbox.listen(deliveries, copies);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
 
     /** Gives back all that the term held of the node's budget. */
     void close() {
-        state.outbox.listen(null);
+        state.outbox.listen(null, null);
+        copies.close();
         log.close();
         handler.close();
         inbox.close();
@@ -180,7 +185,8 @@ final class ShardLeader {
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case CONVOY -> handler.convoyCame(ConvoyMessage.read(peek));
             case DELIVER -> arrivals.receive(from, body);
-            case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
+            case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek), false);
+            case FILLED -> deliveries.acknowledged(FilledMessage.read(peek).ack(), true);
             case INQUIRE -> {
                 if (!InquireMessage.read(peek).transactions().isEmpty())
                     log.add(RecordKind.INQUIRE, body, Priority.SYSTEM);
@@ -238,6 +244,7 @@ final class ShardLeader {
         handler.endTurn();
         arrivals.endTurn();
         deliveries.endTurn();
+        copies.yieldRoom();
         lockMonitor.endTurn();
         hold.endTurn();
         census.endTurn();

@@ -1,10 +1,14 @@
 package io.driftwood.freight;
 
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** An order and its plan, as they were read. Every checksum and every link has been checked. */
 public record FreightPlan(
@@ -40,6 +44,32 @@ public record FreightPlan(
         FreightPlan plan = new FreightPlan(order, shipment, route, legs, follow(number, shipment, Shipment.HOLD));
         plan.check(book, number);
         return plan;
+    }
+
+    /** Its snapshots lead nowhere. */
+    FreightPlan withOriginals(TypedScope scope, Driftwood heap) {
+        var shipmentRead = original(scope, shipment);
+        var routeRead = original(scope, route);
+        var legReads = legs.stream().map(leg -> original(scope, leg)).toList();
+        var holdRead = original(scope, hold);
+        return new FreightPlan(
+                order,
+                same(shipment, heap.await(shipmentRead)),
+                same(route, heap.await(routeRead)),
+                IntStream.range(0, legs.size())
+                        .mapToObj(stage -> same(legs.get(stage), heap.await(legReads.get(stage))))
+                        .toList(),
+                same(hold, heap.await(holdRead)));
+    }
+
+    private <T> CompletableFuture<Snapshot<T>> original(TypedScope scope, Snapshot<T> part) {
+        boolean isBesideOrder = part.handle().ref().homeShard() == order.shard();
+        return isBesideOrder ? CompletableFuture.completedFuture(part) : scope.readAsync(part.handle(), Fetch.alone());
+    }
+
+    private <T> Snapshot<T> same(Snapshot<T> shown, Snapshot<T> original) {
+        require(order.value().number(), shown, shown.value().equals(original.value()));
+        return original;
     }
 
     static <T, U> Snapshot<U> follow(long number, Snapshot<T> parent, Field<T, Handle<U>> field) {

@@ -149,6 +149,19 @@ public final class OrderBook implements AutoCloseable {
         return heap().await(readAsync(scope, number));
     }
 
+    /**
+     * The same for an audit. The order's shard may answer with its copies of the parts, which would hide one that had been freed or
+     * had migrated. So each of those is then read by its own handle.
+     */
+    public FreightPlan readOriginals(TypedScope scope, long number) {
+        FreightPlan plan = read(scope, number);
+        try {
+            return plan.withOriginals(scope, heap());
+        } catch (RuntimeException e) {
+            throw judged(number, e);
+        }
+    }
+
     FreightPlan read(TypedTransaction tx, long number) {
         try {
             return checked(number, orders.read(tx, number, FreightPlan.WHOLE));

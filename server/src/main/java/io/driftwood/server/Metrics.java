@@ -221,6 +221,12 @@ final class Metrics {
         histogram("log_sync", ofLoop, loop.syncs(), "From writing a batch of a loop's log until it is durable");
         for (ShardTimes shard : loop.shards()) {
             Labels ofShard = ofLoop.add("group", String.valueOf(shard.shard()));
+            tags = Tags.of("group", String.valueOf(shard.shard()));
+            counter(
+                    "copy.hits",
+                    shard.copies().hits(),
+                    "Other shards' objects that reads took from the leader's copies");
+            counter("copy.misses", shard.copies().misses(), "Those that reads came to, and that it had no copy of");
             String ofRequests = "From a frame of requests reaching the shard's leader until its reply";
             histogram("shard_request", ofShard.add("kind", "read"), shard.reads(), ofRequests);
             histogram("shard_request", ofShard.add("kind", "write"), shard.writes(), ofRequests);

@@ -93,6 +93,16 @@ class DearPacketsTest {
     }
 
     @Test
+    void aPlanThatItsHomePostedLongAgoIsReadThereAlone() {
+        replan(7);
+        world.runFor(5 * SECOND);
+        sent.clear();
+        assertEquals(7, readPlan(scope, order));
+        assertFalse(
+                wasSent(MessageType.CONVOY) || wasSent(MessageType.PASSED_READ) || wasSent(MessageType.IMMUTABLE_READ));
+    }
+
+    @Test
     void aReadIsAnsweredThoughEveryConvoyIsLost() {
         replanAndSettle(7);
         net.drop(frame -> frame.type() == MessageType.CONVOY);
@@ -193,8 +203,13 @@ class DearPacketsTest {
         }));
     }
 
+    /** Its objects are not posted, so the order's shard has no copies of them (X15). */
     private void replanAndSettle(long number) {
-        replan(number);
+        Draft leg = Draft.of().longs(number).immutable();
+        Draft route = Draft.of()
+                .refs(await(scope.async().allocate(Place.onShard(remote.getLast()), leg)))
+                .immutable();
+        await(scope.async().setRef(order, 0, await(scope.async().allocate(Place.onShard(remote.getFirst()), route))));
         world.runFor(500 * MS);
         sent.clear();
     }

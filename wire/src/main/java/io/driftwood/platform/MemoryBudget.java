@@ -38,7 +38,9 @@ public final class MemoryBudget {
         /** The lists of what programs may hold (L2). */
         CLIENT_ROOTS(48),
         /** Who waits for which object to change (W4). */
-        WATCHES(16);
+        WATCHES(16),
+        /** Leaders' copies of what they have posted (X15). It is a cache, so a busy node keeps it nearly full. */
+        COPIES(64);
 
         private final long defaultBytes;
 
@@ -78,6 +80,9 @@ public final class MemoryBudget {
 
         long ownBytes;
         long refusals;
+
+        /** How many of this loop's accounts hold any of it. */
+        int holders;
 
         Share(long limitBytes, List<Share> all) {
             this.limitBytes = limitBytes;
@@ -159,6 +164,17 @@ public final class MemoryBudget {
             return share.limitBytes / 8 * priority.eighths - share.bytes();
         }
 
+        public long limitBytes() {
+            return share.limitBytes;
+        }
+
+        /** What each would have at this priority, if all that hold any of the share had the same. */
+        public long evenShareBytes(Priority priority) {
+            int holders = 0;
+            for (int i = 0; i < share.all.size(); i++) holders += share.all.get(i).holders;
+            return share.limitBytes / 8 * priority.eighths / Math.max(1, holders);
+        }
+
         public void countRefusal() {
             share.refusals++;
         }
@@ -185,6 +201,7 @@ public final class MemoryBudget {
         public void set(long heldBytes) {
             check(heldBytes >= 0, "M1: no more is given back than was taken");
             share.ownBytes += heldBytes - bytes;
+            share.holders += Long.signum(heldBytes) - Long.signum(bytes);
             bytes = heldBytes;
         }
 

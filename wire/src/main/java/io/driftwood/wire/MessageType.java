@@ -65,6 +65,7 @@ public enum MessageType implements Coded {
     CENSUS(80, Sender.NODE),
     DELIVER(38, Sender.NODE),
     DELIVER_ACK(39, Sender.NODE),
+    FILLED(68, Sender.NODE),
     INQUIRE(40, Sender.NODE),
     PASSED_READ(42, Sender.NODE),
     CONVOY(55, Sender.NODE),

@@ -51,7 +51,7 @@ public final class Audit {
         Parallel.forEach(share.count(orders), READS_AT_ONCE, nth -> {
             long number = share.piece(nth, orders);
             try (TypedScope scope = book.scope()) {
-                note(Retry.get(() -> book.read(scope, number)), nodeOfShard, findings);
+                note(Retry.get(() -> book.readOriginals(scope, number)), nodeOfShard, findings);
             } catch (WrongAnswerException e) {
                 findings.wrong(String.valueOf(e.getMessage()));
             }

@@ -33,7 +33,7 @@ public final class Snapshot<T> {
         return handle;
     }
 
-    /** The shard that it was read on, which is not its home if it has migrated. */
+    /** The shard that it was read on, which is not its home if it has migrated. An immutable object that was reached by an edge may give its home even so. */
     public int shard() {
         return view.shard();
     }

@@ -5,6 +5,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.shard.access.LockTable;
 import io.driftwood.shard.access.Mutator;
 import io.driftwood.shard.access.ShardParts;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -23,7 +24,7 @@ public final class TransactionParticipant {
     private final Mutator mutator;
     private final LockTable locks;
     private final EffectWriter writer;
-    private long skippedObjects;
+    private long falsePosts;
 
     public TransactionParticipant(ShardParts parts) {
         this.heap = parts.heap();
@@ -76,11 +77,17 @@ public final class TransactionParticipant {
         int at = image.position();
         int size = ObjectLayout.skip(image);
         if (size <= heap.blankRoom(blank)) heap.fill(Refs.slot(blank), image.array(), at, size);
-        else skippedObjects++;
+        else if (isFalse(blank, image.array(), at, size)) falsePosts++;
     }
 
-    /** How many delivered objects this member has passed over, repeats included. It is not replicated, and never falls. */
-    public long skippedObjects() {
-        return skippedObjects;
+    /** X15: whether the home's copy of a delivery that was passed over could differ from the object. A repeat's does not. */
+    private boolean isFalse(long ref, byte[] image, int at, int size) {
+        return ObjectLayout.isImmutable(Bytes.i64(image, at))
+                && !(heap.contains(ref) && heap.hasImage(Refs.slot(ref), image, at, size));
+    }
+
+    /** How many such deliveries this member has met. It is not replicated, and never falls. */
+    public long falsePosts() {
+        return falsePosts;
     }
 }

@@ -21,7 +21,7 @@ public final class CommitWatch {
     public @Nullable CommitStep stepOf(FrameInFlight frame) {
         return switch (frame.type()) {
             case DELIVER -> CommitStep.DELIVER;
-            case DELIVER_ACK -> CommitStep.DELIVER_ACK;
+            case DELIVER_ACK, FILLED -> CommitStep.DELIVER_ACK;
             case INQUIRE -> CommitStep.INQUIRE;
             case REPLY -> awaited.remove(new Session(frame.to(), frame.group()));
             case WRITE -> stepOfWrite(frame);

@@ -47,6 +47,7 @@ final class LinkFaults {
             MessageType.MOVE_ACK,
             MessageType.DELIVER,
             MessageType.DELIVER_ACK,
+            MessageType.FILLED,
             MessageType.REPLICATION);
 
     private final SimulatedNetwork net;
@@ -217,7 +218,7 @@ final class LinkFaults {
     void leaveOnlyDeliveries(int shard, long durationNs) {
         Machine leader = cluster.leaderOf(shard);
         Predicate<FrameInFlight> frames = frame -> switch (frame.type()) {
-            case REPLICATION, DELIVER, DELIVER_ACK -> false;
+            case REPLICATION, DELIVER, DELIVER_ACK, FILLED -> false;
             case CYCLE -> leader != null && (frame.from() == leader.host() || frame.to() == leader.host());
             default -> frame.group() == shard;
         };

@@ -49,7 +49,7 @@ final class Moments {
                 || cluster.map().rootShard() == 0) return;
         int perMille = switch (frame.type()) {
             case MOVE, MOVE_ACK -> 300;
-            case DELIVER, DELIVER_ACK -> 150;
+            case DELIVER, DELIVER_ACK, FILLED -> 150;
             case REPLY -> shadows.haveNoTransactions() ? 3 : 200;
             case SHARD_MARK -> 10;
             default -> 0;

@@ -82,7 +82,10 @@ class PacketCountTest {
     }
 
     private static void assertSavesPackets(Map<MessageType, Double> frames) {
-        assertTrue(count(frames, MessageType.CONVOY) > 1, frames.toString());
+        // X15: many reads never leave the order's shard. Nearly all of the others go by convoy.
+        double convoys = count(frames, MessageType.CONVOY_REPLY);
+        double apart = count(frames, MessageType.PASSED_READ) + count(frames, MessageType.IMMUTABLE_READ);
+        assertTrue(count(frames, MessageType.CONVOY) > convoys && convoys > 20 * apart, frames.toString());
         assertTrue(count(frames, MessageType.DEFERRED) > 2, frames.toString());
         assertTrue(count(frames, MessageType.DELIVER) < 0.01, frames.toString());
         assertTrue(count(frames, MessageType.IMMUTABLE_READ) < 0.01, frames.toString());

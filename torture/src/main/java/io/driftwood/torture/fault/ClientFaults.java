@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Attacks by a {@link HostileClient}. It dials nodes directly, so no fault of the network spares them. */
 final class ClientFaults {
     /** By docs/operating/sizing.md: torture's {@code memory}, what a node takes besides under load, and the buffers' budget. */
-    private static final int MAX_RESIDENT_MIB = 512 + 380 + 896;
+    private static final int MAX_RESIDENT_MIB = 512 + 380 + 960;
 
     private ClientFaults() {}
 

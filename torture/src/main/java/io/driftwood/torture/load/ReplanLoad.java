@@ -64,7 +64,7 @@ final class ReplanLoad {
 
     private long readPlan(long order) {
         try (TypedScope scope = book.scope()) {
-            return valueOf(book.read(scope, order).id());
+            return valueOf(book.readOriginals(scope, order).id());
         }
     }
 

@@ -1,0 +1,54 @@
+package io.driftwood.heap;
+
+import io.driftwood.wire.Writer;
+import java.util.Objects;
+
+/** A fixed number of bytes off the Java heap, which begin as zeros and on a cache line. Every access is checked (H3). */
+public final class NativeBlock {
+    private static final int LINE_BYTES = 64;
+
+    private final long allocated;
+    private final long address;
+
+    /** 0 once it is freed. */
+    private int bytes;
+
+    public NativeBlock(int bytes) {
+        this.allocated = Memory.allocateZeroed(bytes + LINE_BYTES);
+        this.address = (allocated + LINE_BYTES - 1) & -LINE_BYTES;
+        this.bytes = bytes;
+    }
+
+    public NativeBlock copy() {
+        NativeBlock copy = new NativeBlock(bytes);
+        Memory.copy(address, copy.address, bytes);
+        return copy;
+    }
+
+    private long at(int offset, int length) {
+        return address + Objects.checkFromIndexSize(offset, length, bytes);
+    }
+
+    public long getLong(int offset) {
+        return Memory.getLong(at(offset, Long.BYTES));
+    }
+
+    public void putLong(int offset, long value) {
+        Memory.putLong(at(offset, Long.BYTES), value);
+    }
+
+    public void copyIn(int offset, byte[] from, int fromAt, int length) {
+        Memory.copyIn(from, fromAt, at(offset, length), length);
+    }
+
+    public void copyOut(int offset, int length, Writer out) {
+        long from = at(offset, length);
+        int to = out.reserve(length);
+        Memory.copyOut(from, out.array(), to, length);
+    }
+
+    public void free() {
+        if (bytes > 0) FreedBlocks.free(allocated, (long) bytes + LINE_BYTES);
+        bytes = 0;
+    }
+}
