@@ -403,18 +403,16 @@ public final class AsyncScope {
      * on the client's loop.
      */
     public <T> CompletableFuture<T> transact(Function<Transaction, ? extends CompletionStage<T>> body) {
-        return this.<T>runner(true).runAsync(body);
+        return TransactionRunner.runAsync(this.<T>firstAttempt(true), body);
     }
 
     public <T> CompletableFuture<T> transactOnce(Function<Transaction, ? extends CompletionStage<T>> body) {
-        return this.<T>runner(false).runAsync(body);
+        return TransactionRunner.runAsync(this.<T>firstAttempt(false), body);
     }
 
-    <T> TransactionRunner<T> runner(boolean retries) {
+    <T extends @Nullable Object> Attempt<T> firstAttempt(boolean retries) {
         owner.checkOpen();
-        TransactionRunner<T> runner = new TransactionRunner<>(owner, timeoutNs(), retries);
-        if (under != null) runner.partOf(under);
-        return runner;
+        return Attempt.first(owner, timeoutNs(), retries, under);
     }
 
     Batch batch(Place place) {

@@ -231,6 +231,10 @@ final class Engine implements Actor {
         });
     }
 
+    boolean hasListener() {
+        return listener != null;
+    }
+
     /** A caller's thread leaves it to the loop, where a listener that blocks cannot keep the call from ending. */
     private void tell(Runnable event) {
         if (ownLoop == null || stopped || isOnLoop()) listenerQueue.tell(event);

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
-import io.driftwood.client.internal.transactions.WriteSet;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +27,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>A mismatch counts only if it holds at an instant when the attempt's readings do too (X8). Otherwise the body runs again.
  * </ol>
  */
-public final class Expectations {
+public final class Expectations implements Workspace.Conditions {
     private final HandleOwner owner;
 
-    /** Their monitor guards this too. */
-    private final AttemptReads readings;
+    /** Its monitor guards this too. */
+    private final Workspace work;
 
-    private final Supplier<Transaction> probes;
     private final List<Expected> all = new ArrayList<>();
     private final List<Access> guards = new ArrayList<>();
     private final Set<Long> knownMutable = new HashSet<>();
@@ -47,10 +44,13 @@ public final class Expectations {
     private record Expected(
             Ref object, Object part, boolean hasGuard, Function<Transaction, CompletableFuture<Boolean>> holds) {}
 
-    Expectations(HandleOwner owner, AttemptReads readings, Supplier<Transaction> probes) {
-        this.owner = owner;
-        this.readings = readings;
-        this.probes = probes;
+    Expectations(Workspace work) {
+        this.owner = work.owner;
+        this.work = work;
+    }
+
+    private Transaction newProbe() {
+        return new Transaction(new Workspace(owner, work.leases));
     }
 
     public void ofLong(Ref object, Object part, int field, long value) {
@@ -90,7 +90,7 @@ public final class Expectations {
 
     /** The object's type is checked, and is a mutable one, so it need not be read to find that out. */
     public void trustToBeMutable(Ref object) {
-        synchronized (readings) {
+        synchronized (work) {
             knownMutable.add(object.id());
         }
     }
@@ -107,56 +107,58 @@ public final class Expectations {
 
     private void add(
             Ref object, Object part, @Nullable Access guard, Function<Transaction, CompletableFuture<Boolean>> holds) {
-        synchronized (readings) {
-            readings.checkRunning();
+        synchronized (work) {
+            work.checkRunning();
             all.add(new Expected(object, part, guard != null, holds));
             if (guard != null) guards.add(guard);
         }
     }
 
     /** Step 2. A backup takes no guards (V5), so there all of them are probed. */
-    CompletableFuture<?> prepare(WriteSet writes) {
+    @Override
+    public CompletableFuture<?> prepare() {
         List<CompletableFuture<?>> refusals = new ArrayList<>(0);
         List<Expected> unguarded = new ArrayList<>(0);
-        synchronized (readings) {
+        synchronized (work) {
             for (Expected each : all) {
                 if (!each.hasGuard || owner.engine.first.readsSnapshot) unguarded.add(each);
                 // A shard refuses a write to an immutable object, but not a guard on one.
                 long id = each.object.id;
-                if (each.hasGuard && knownMutable.add(id) && readings.latest(id) == null && !writes.changes(id))
+                if (each.hasGuard && knownMutable.add(id) && work.latest(id) == null && !work.writes.changes(id))
                     refusals.add(refuseIfImmutable(each.object));
             }
         }
         return CompletableFuture.allOf(refusals.toArray(CompletableFuture[]::new))
                 .thenCompose(none -> probe(unguarded))
                 .thenAccept(held -> {
-                    synchronized (readings) {
-                        for (Probe probe : held) guards.addAll(probe.reader.readings.guards);
+                    synchronized (work) {
+                        for (Probe probe : held) guards.addAll(probe.reader.work.guards);
                         areDue = !owner.engine.first.readsSnapshot;
                     }
                 });
     }
 
     private CompletableFuture<?> refuseIfImmutable(Ref object) {
-        return probes.get().readAsync(object, ReadPath.NONE).thenAccept(view -> {
+        return newProbe().readAsync(object, ReadPath.NONE).thenAccept(view -> {
             if (view.isImmutable())
                 throw new BadArgumentException(object + " is immutable, so there is nothing to expect of its fields");
         });
     }
 
     /** Step 1. Null stands for an attempt that would otherwise ask nothing. */
-    @Nullable
-    ChangeSet addTo(@Nullable ChangeSet changes) {
+    @Override
+    public @Nullable ChangeSet addTo(@Nullable ChangeSet changes) {
         if (!areDue) return changes;
-        ChangeSet rest = changes != null ? changes : readings.validation();
+        ChangeSet rest = changes != null ? changes : work.validation();
         List<Access> reads = new ArrayList<>(rest.reads());
         reads.addAll(guards);
         return new ChangeSet(reads, rest.writes(), rest.created());
     }
 
     /** Takes them out of any further commit, and returns whether they were in the last. */
-    boolean withdraw() {
-        synchronized (readings) {
+    @Override
+    public boolean withdraw() {
+        synchronized (work) {
             boolean wereDue = areDue;
             areDue = false;
             return wereDue;
@@ -164,13 +166,14 @@ public final class Expectations {
     }
 
     /** Step 3. It fails if one of them does not hold. */
-    CompletableFuture<?> probeAll() {
+    @Override
+    public CompletableFuture<?> probeAll() {
         return probe(all);
     }
 
     private CompletableFuture<List<Probe>> probe(List<Expected> which) {
         List<Probe> sent =
-                which.stream().map(each -> new Probe(each, probes.get())).toList();
+                which.stream().map(each -> new Probe(each, newProbe())).toList();
         return CompletableFuture.allOf(sent.stream().map(probe -> probe.failure).toArray(CompletableFuture[]::new))
                 .thenApply(none -> {
                     sent.forEach(Probe::throwIfFailed);
@@ -195,9 +198,9 @@ public final class Expectations {
         void throwIfFailed() {
             Throwable thrown = failure.join();
             if (thrown == null) return;
-            synchronized (readings) {
-                if (reader.readings.spanInstants()
-                        || !readings.validation().reads().isEmpty()) readings.addUnproven(reader.readings.guards);
+            synchronized (work) {
+                if (reader.work.spanInstants() || !work.validation().reads().isEmpty())
+                    work.addUnproven(reader.work.guards);
             }
             throw thrown instanceof CompletionException wrapped ? wrapped : new CompletionException(thrown);
         }

@@ -63,12 +63,12 @@ public final class Scope implements AutoCloseable {
      * another is not. If the body throws, nothing has changed. Once it has committed, its handles belong to this scope.
      */
     public <T extends @Nullable Object> T transact(Function<Transaction, T> body) {
-        return async.<T>runner(true).run(body);
+        return TransactionRunner.<T>run(async.<T>firstAttempt(true), body);
     }
 
     /** The same, but the body runs once, and a conflict is a {@link ConflictException}. */
     public <T extends @Nullable Object> T transactOnce(Function<Transaction, T> body) {
-        return async.<T>runner(false).run(body);
+        return TransactionRunner.<T>run(async.<T>firstAttempt(false), body);
     }
 
     /** For a call on a data structure that is several requests: the same scope, but they have one deadline between them, from now. */

@@ -21,8 +21,12 @@ final class Steps {
             }
             return true;
         });
+        checkRan(ran);
+    }
+
+    /** For the future of a step that catches all that it throws. On a stack that is nearly full, even that can fail. */
+    static void checkRan(CompletableFuture<Boolean> ran) {
         try {
-            // On a stack that is nearly full, even that can fail.
             ran.getNow(true);
         } catch (CompletionException wrapped) {
             if (wrapped.getCause() instanceof Error error) throw error;

@@ -1,35 +1,27 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.transactions.Access;
-import io.driftwood.client.internal.transactions.WriteSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** For collections: changes what an attempt's commit checks in tables, without reading them. */
 public final class TableGuards {
-    private final Transaction tx;
-    private final AttemptReads readings;
-    private final WriteSet writes;
-    private final Workspace workspace;
+    private final Workspace work;
 
-    TableGuards(Transaction tx, WriteSet writes, Workspace workspace) {
-        this.tx = tx;
-        this.readings = tx.readings;
-        this.writes = writes;
-        this.workspace = workspace;
+    TableGuards(Workspace work) {
+        this.work = work;
     }
 
     /** Whether a wrong guess would cost little: this is the first attempt, it has been quick, and another may follow. */
     public boolean mayGuess() {
-        return tx.timeLeft().toNanos() >= readings.minLeftToGuessNs;
+        return work.timeLeftNs() >= work.minLeftToGuessNs;
     }
 
     /** The commit validates this as if the attempt had looked the key up. The key must not be changed afterwards. */
     public void assumeEntry(Ref table, long tag, byte[] key, @Nullable Ref value) {
-        synchronized (readings) {
-            readings.checkRunning();
-            readings.addUnproven(
-                    List.of(new Access.ExpectEntry(workspace.idOf(table), tag, key, workspace.idOf(value))));
+        synchronized (work) {
+            work.checkRunning();
+            work.addUnproven(List.of(new Access.ExpectEntry(work.idOf(table), tag, key, work.idOf(value))));
         }
     }
 
@@ -38,9 +30,9 @@ public final class TableGuards {
      * It does nothing, and returns false, if the attempt has used the table for anything else.
      */
     public boolean withdrawLookUps(Ref table, int count) {
-        synchronized (readings) {
-            readings.checkRunning();
-            return !writes.changes(workspace.idOf(table)) && readings.withdrawEntries(table.id, count);
+        synchronized (work) {
+            work.checkRunning();
+            return !work.writes.changes(work.idOf(table)) && work.withdrawEntries(table.id, count);
         }
     }
 }

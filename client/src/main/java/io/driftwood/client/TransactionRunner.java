@@ -1,129 +1,47 @@
 package io.driftwood.client;
 
-import static io.driftwood.client.DriftwoodException.isFailureOfACall;
-import static io.driftwood.client.internal.common.ProgramLoop.MS;
-
-import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.common.Obstacle;
-import io.driftwood.client.internal.rpc.ShardTerm;
 import io.driftwood.client.internal.threads.BlockingCalls;
-import io.driftwood.client.internal.transactions.Access;
-import io.driftwood.client.internal.transactions.ChangeSet;
-import io.driftwood.client.internal.transactions.Contention.Contender;
-import io.driftwood.wire.ObjectLayout;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a transaction's body and commits it, again after each conflict or passing lack of room, until its deadline. */
-final class TransactionRunner<T extends @Nullable Object> {
-    private static final long MIN_ROOM_PAUSE_NS = 10 * MS;
-    private static final long MAX_ROOM_PAUSE_NS = 250 * MS;
-
-    /** A wrong guess runs the body again, which costs a slow one far more than to look. */
-    private static final long MAX_GUESSER_AGE_NS = 100 * MS;
-
-    private final HandleOwner scope;
-    private final Engine engine;
-    private final TransactionLeases leases;
-    private final boolean retries;
-
-    /** A quarter before the deadline. A commit that takes no locks spends the first half waiting at the full shard. */
-    private final long seeksRoomUntilNs;
-
-    private final long minLeftToGuessNs;
-    private long roomPauseNs;
-    /** Whether the latest commit was refused for want of room, and another attempt may fare better. */
-    private boolean seeksRoom;
-
-    /** The loop that commits, and has the contender. It becomes the first once an attempt has sent or acknowledged a message. */
-    private Engine committing;
-
-    /** X11: a later attempt checks its terms, since a stale answer may be why the first has lost. */
-    private boolean isFirstAttempt = true;
-
-    private long attemptStartNs;
-    /** What the latest attempt tried to commit. */
-    private @Nullable ChangeSet wanted;
-    /** Null until an attempt has lost a conflict. */
-    private @Nullable Contender contender;
-
-    /** B9: every attempt depends on it. */
-    private @Nullable NamedRoot under;
-
-    /** Null unless its result may reach the caller only after its scope has closed. */
-    private @Nullable ResultHandles handles;
-
-    /** Whether it was begun in a {@link Transaction#peek}, as a map's read of a mutable value may be. */
-    private final boolean isInPeek;
-
-    TransactionRunner(HandleOwner caller, long timeoutNs, boolean retries) {
-        this.scope = caller.scope();
-        isInPeek = scope != caller;
-        this.engine = scope.engine;
-        committing = engine;
-        long firstDeadlineNs = engine.deadline(timeoutNs);
-        this.leases = new TransactionLeases(scope, timeoutNs, firstDeadlineNs);
-        this.retries = retries;
-        seeksRoomUntilNs = firstDeadlineNs - timeoutNs / 4;
-        minLeftToGuessNs = timeoutNs - Math.min(MAX_GUESSER_AGE_NS, timeoutNs / 8);
-        attemptStartNs = firstDeadlineNs - timeoutNs;
-    }
-
-    void partOf(NamedWrite call) {
-        under = call.root;
-        handles = call.handles;
-        call.mayHaveWritten = true;
-    }
-
-    /** The transaction's own time, which stands still while it waits for its first message. */
-    private long nowNs() {
-        return engine.deadline(0) - leases.waitedNs();
-    }
-
-    private long deadlineNs() {
-        return leases.deadlineNs();
-    }
+/** Runs a transaction's body in one {@link Attempt} after another, until the outcome of one is final. */
+final class TransactionRunner {
+    private TransactionRunner() {}
 
     /** Every attempt's body runs on the caller's thread. */
-    T run(Function<Transaction, T> body) {
-        engine.checkMayBlock();
+    static <T extends @Nullable Object> T run(Attempt<T> first, Function<Transaction, T> body) {
+        first.engine.checkMayBlock();
         Object outer = BlockingCalls.started();
         CompletableFuture<Void> ended = new CompletableFuture<>();
-        engine.report(CallListener.Kind.TRANSACTION, ended, leases::idleNs);
+        first.engine.report(CallListener.Kind.TRANSACTION, ended, first.leases::idleNs);
         BlockingCalls.workFor(BlockingCalls.enclosing());
         try {
-            return runAttempts(body);
+            return runAttempts(first, body);
         } catch (RuntimeException | Error thrown) {
             ended.completeExceptionally(thrown);
             throw thrown;
         } finally {
             BlockingCalls.workFor(outer);
-            leases.releaseAll();
+            first.leases.releaseAll();
             ended.complete(null);
         }
     }
 
-    private T runAttempts(Function<Transaction, T> body) {
-        while (true) {
-            CompletableFuture<T> outcome = new CompletableFuture<>();
-            attempt(tx -> CompletableFuture.completedFuture(body.apply(tx)), outcome);
+    private static <T extends @Nullable Object> T runAttempts(Attempt<T> first, Function<Transaction, T> body) {
+        for (Attempt<T> attempt = first; ; attempt = attempt.next()) {
+            begin(attempt, tx -> CompletableFuture.completedFuture(body.apply(tx)));
             try {
-                return engine.await(outcome);
-            } catch (ConflictException conflict) {
-                if (!retries) throw conflict;
-                engine.await(awaitTurn(conflict));
-            } catch (HeapFullException | ChannelFullException full) {
-                if (!seeksRoom) throw full;
-                engine.await(awaitRoom());
+                return attempt.engine.await(attempt.outcome);
+            } catch (DriftwoodException failure) {
+                CallFuture<Void> wait = attempt.awaitRetry(failure);
+                if (wait == null) throw failure;
+                attempt.engine.await(wait);
             } catch (CompletionException wrapped) {
-                Throwable thrown = outcome.handle((value, failure) -> failure).join();
+                Throwable thrown =
+                        attempt.outcome.handle((value, failure) -> failure).join();
                 if (thrown instanceof Error error) throw error;
                 throw thrown instanceof RuntimeException unchecked ? unchecked : wrapped;
             }
@@ -131,415 +49,59 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     /** The first attempt's body runs on the caller's thread, and any other on the loop. */
-    CompletableFuture<T> runAsync(Function<Transaction, ? extends CompletionStage<T>> body) {
-        CompletableFuture<T> outcome = new CompletableFuture<>();
-        CompletableFuture<T> last = retries ? new CompletableFuture<>() : outcome;
-        engine.report(CallListener.Kind.TRANSACTION, last, leases::idleNs);
-        leases.endWith(last);
-        attempt(body, outcome);
-        if (retries) retry(body, outcome, last);
+    static <T extends @Nullable Object> CompletableFuture<T> runAsync(
+            Attempt<T> first, Function<Transaction, ? extends CompletionStage<T>> body) {
+        CompletableFuture<T> last = first.retries ? new CompletableFuture<>() : first.outcome;
+        first.engine.report(CallListener.Kind.TRANSACTION, last, first.leases::idleNs);
+        first.leases.endWith(last);
+        begin(first, body);
+        if (first.retries) new Retries<>(first.leases, body, last).follow(first);
         return last;
     }
 
-    private void retry(
-            Function<Transaction, ? extends CompletionStage<T>> body,
-            CompletableFuture<T> outcome,
-            CompletableFuture<T> last) {
-        Steps.after(outcome, thrown -> finish(last, null, thrown), (value, failure) -> {
-            if (last.isDone() || failure == null) finish(last, value, failure);
-            else if (failure instanceof ConflictException conflict) attemptAfter(awaitTurn(conflict), body, last);
-            else if (seeksRoom) attemptAfter(awaitRoom(), body, last);
-            else finish(last, null, failure);
-        });
-    }
-
-    /** The releases are on their way before the caller can ask for another message. */
-    private void finish(CompletableFuture<T> last, @Nullable T value, @Nullable Throwable failure) {
-        leases.releaseAll();
-        if (failure == null) last.complete(value);
-        else last.completeExceptionally(failure);
-    }
-
-    private void attemptAfter(
-            CallFuture<Void> wait,
-            Function<Transaction, ? extends CompletionStage<T>> body,
-            CompletableFuture<T> last) {
-        Steps.after(wait, thrown -> finish(last, null, thrown), (none, tooLate) -> {
-            if (tooLate != null) {
-                finish(last, null, tooLate);
-                return;
-            }
-            CompletableFuture<T> next = new CompletableFuture<>();
-            attempt(body, next);
-            retry(body, next, last);
-        });
-    }
-
-    /**
-     * A commit that takes locks cannot wait at a full shard or channel (X5), so it waits here, with none. The shard's limit may be about
-     * to rise. And the body runs again, since it may have chosen what to grow by a map from before the shard filled.
-     */
-    private CallFuture<Void> awaitRoom() {
-        roomPauseNs = Math.min(MAX_ROOM_PAUSE_NS, Math.max(MIN_ROOM_PAUSE_NS, 2 * roomPauseNs));
-        return engine.after(roomPauseNs);
-    }
-
-    private boolean maySeekRoom(@Nullable Throwable failure) {
-        boolean mayCome = failure instanceof ChannelFullException
-                || (failure instanceof HeapFullException && engine.topology().hasRoom);
-        return retries && mayCome && nowNs() + roomPauseNs - seeksRoomUntilNs < 0;
-    }
-
-    private CallFuture<Void> awaitTurn(ConflictException conflict) {
-        if (contender == null) contender = committing.program.contender(leases::deadlineNs);
-        Contender loser = contender;
-        long tookNs = Math.max(0, nowNs() - attemptStartNs);
-        String why = String.valueOf(conflict.getMessage());
-        CallFuture<Void> turn = new CallFuture<>();
-        committing.start(() -> committing.program.awaitTurn(loser, wanted, conflict.obstacle, tookNs, why, turn), turn);
-        return turn;
-    }
-
-    private void withdrawClaim() {
-        if (contender != null) committing.post(contender::leave);
-    }
-
-    private void commitOnFirstLoop() {
-        withdrawClaim();
-        contender = null;
-        committing = engine.first;
-    }
-
-    private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
-        seeksRoom = false;
-        if (!isFirstAttempt) attemptStartNs = nowNs();
-        Attempt attempt = new Attempt(outcome);
-        isFirstAttempt = false;
+    private static <T extends @Nullable Object> void begin(
+            Attempt<T> attempt, Function<Transaction, ? extends CompletionStage<T>> body) {
         CompletableFuture<T> returned;
         try {
-            scope.checkOpen();
-            if (under != null) attempt.tx.dependOn(under);
-            if (isInPeek) attempt.tx.forbidChanges();
-            returned = body.apply(attempt.tx).toCompletableFuture();
+            attempt.open();
+            returned = body.apply(new Transaction(attempt)).toCompletableFuture();
         } catch (Throwable thrown) {
             returned = CompletableFuture.failedFuture(thrown);
         }
         attempt.await(returned);
     }
 
-    private final class Attempt implements OpenBodies.Body {
-        private final HandleOwner owner = scope.forAttempt();
-        private final Transaction tx =
-                new Transaction(owner, leases, isFirstAttempt && engine.program.forecast.expectsValidation());
-        private final CompletableFuture<T> outcome;
-        private Obstacle.@Nullable Misfit misfit;
-        private boolean hasSucceeded;
-
-        // Where it is among the open bodies, while it is.
-        private @Nullable Object @Nullable [] page;
-        private int line;
-
-        /** It holds what the commit needs, on the loop that commits. */
-        private HandleOwner holder = owner;
-
-        Attempt(CompletableFuture<T> outcome) {
-            this.outcome = outcome;
-            tx.readings.contender = contender;
-            if (isFirstAttempt && retries) tx.readings.minLeftToGuessNs = minLeftToGuessNs;
-        }
-
-        void await(CompletableFuture<T> body) {
-            boolean isOpen = !body.isDone();
-            if (isOpen) engine.openBodies.add(this);
-            then(body, (value, failure) -> {
-                if (!isOpen || stopWaiting()) bodyEnded(value, failure);
+    private record Retries<T extends @Nullable Object>(
+            TransactionLeases leases,
+            Function<Transaction, ? extends CompletionStage<T>> body,
+            CompletableFuture<T> last) {
+        void follow(Attempt<T> attempt) {
+            Steps.after(attempt.outcome, this::fail, (value, failure) -> {
+                CallFuture<Void> wait = last.isDone() || failure == null ? null : attempt.awaitRetry(failure);
+                if (wait == null) finish(value, failure);
+                else Steps.after(wait, this::fail, (none, tooLate) -> retry(attempt, tooLate));
             });
         }
 
-        @Override
-        public void listedAt(@Nullable Object[] page, int line) {
-            this.page = page;
-            this.line = line;
-        }
-
-        @Override
-        public boolean stopWaiting() {
-            synchronized (tx.readings) {
-                if (page == null) return false;
-                page[line] = null;
-                page = null;
-                return true;
-            }
-        }
-
-        @Override
-        public long dueNs() {
-            return deadlineNs();
-        }
-
-        @Override
-        public void abandon(Throwable why) {
-            tx.end(false);
-            settle(outcome, null, why);
-        }
-
-        private <V extends @Nullable Object> void then(
-                CompletableFuture<V> future, BiConsumer<V, @Nullable Throwable> step) {
-            Steps.after(future, unforeseen -> settle(outcome, null, unforeseen), step);
-        }
-
-        void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
-            CompletableFuture<?> flushed = wrapped == null ? tx.flush() : null;
-            if (flushed != null) {
-                then(flushed, (none, failure) -> bodyEnded(value, failure));
+        private void retry(Attempt<T> lost, @Nullable Throwable tooLate) {
+            if (tooLate != null) {
+                fail(tooLate);
                 return;
             }
-            Throwable thrown = unwrap(wrapped);
-            ChangeSet changes;
-            try {
-                changes = tx.end(thrown == null);
-            } catch (BadArgumentException | OutOfBoundsException | LeaseEndedException wrong) {
-                bodyEnded(null, wrong);
-                return;
-            }
-            // X8. A body that saw objects of different instants may throw anything, so that counts only if they
-            // validate.
-            if (isFailureOfACall(thrown)) settle(outcome, value, thrown);
-            else if (changes == null) confirmReadings(value, thrown);
-            else commitAndSettle(changes, value, thrown);
+            Attempt<T> next = lost.next();
+            begin(next, body);
+            follow(next);
         }
 
-        private void commitAndSettle(ChangeSet changes, @Nullable T value, @Nullable Throwable thrown) {
-            RootChecks roots = changes.onlyReads() ? null : tx.rootChecks();
-            if (roots == null) new Commit(changes, value, thrown, null).send();
-            else commitUnderRoots(roots, new Commit(changes, value, thrown, roots));
+        private void fail(Throwable failure) {
+            finish(null, failure);
         }
 
-        /** X11. They are of one instant, but that may be from before the transaction began, if their leader had been deposed. */
-        private void confirmReadings(@Nullable T value, @Nullable Throwable thrown) {
-            ShardTerm unconfirmed = tx.readings.unconfirmed();
-            if (unconfirmed == null) {
-                settleReadings(value, thrown);
-                return;
-            }
-            then(tx.readings.confirm(unconfirmed), (stillLeads, failure) -> {
-                if (failure != null) settle(outcome, null, failure);
-                else if (stillLeads) settleReadings(value, thrown);
-                else commitAndSettle(tx.readings.validation(), value, thrown);
-            });
-        }
-
-        /** B9. What it has read, and so whatever it throws, counts only if its collections are still there. */
-        private void settleReadings(@Nullable T value, @Nullable Throwable thrown) {
-            RootChecks roots = tx.rootChecks();
-            if (roots == null) settle(outcome, value, thrown);
-            else then(roots.check(deadlineNs()), (none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
-        }
-
-        /** B9. The first check only spares most callers the doubt that the second would leave. */
-        private void commitUnderRoots(RootChecks roots, Commit commit) {
-            roots.guard(commit.changes);
-            then(roots.check(deadlineNs()), (none, gone) -> {
-                if (gone != null) commit.ended(gone);
-                else commit.send();
-            });
-        }
-
-        private void confirm(RootChecks roots, @Nullable Throwable failure, Consumer<@Nullable Throwable> then) {
-            if (failure instanceof ConflictException)
-                then(roots.check(deadlineNs()), (none, gone) -> then.accept(gone != null ? gone : failure));
-            else if (tx.changesRoots()) then.accept(failure);
-            else if (failure == null)
-                then(roots.<Void>confirm(null, deadlineNs()), (none, doubt) -> then.accept(doubt));
-            else
-                then.accept(failure instanceof OutcomeUnknownException unknown ? roots.confirmLater(unknown) : failure);
-        }
-
-        /** The way of an attempt's changes to the loop, and of their outcome back. */
-        private final class Commit extends CallFuture<long[]> {
-            private final ChangeSet changes;
-
-            // What the body gave.
-            private final @Nullable T result;
-            private final @Nullable Throwable thrown;
-
-            private final @Nullable RootChecks roots;
-
-            Commit(ChangeSet changes, @Nullable T result, @Nullable Throwable thrown, @Nullable RootChecks roots) {
-                this.changes = changes;
-                this.result = result;
-                this.thrown = thrown;
-                this.roots = roots;
-            }
-
-            void send() {
-                wanted = changes;
-                if (committing != engine.first && changes.usesChannels()) commitOnFirstLoop();
-                if (committing != engine) holder = owner.forCommitOnFirstLoop(tx.borrowed());
-                if (!takeRoom(committing.openCalls, changes.writtenBytes(), !changes.onlyReads(), changes::way))
-                    failed(OpenCalls.FULL);
-                else committing.start(CallListener.Kind.COMMIT, this::begin, this);
-            }
-
-            @Override
-            public int prefetch() {
-                int sum = owner.prefetch() + scope.prefetch() + changes.writes().size();
-                return sum + outcome.getNumberOfDependents() + (int) leases.waitedNs();
-            }
-
-            private void begin() {
-                // One that will not run again can't wait for a turn, so it takes its chance.
-                CallFailure queued = retries ? committing.program.outOfTurn(changes, contender) : null;
-                if (queued != null) failed(queued);
-                else if (!holder.holdAll(tx.borrowed())) failed(HandleOwner.CLOSED);
-                else holder.engine.program.commit(changes, holder.rootSet, contender, deadlineNs(), owner.trace, this);
-            }
-
-            @Override
-            public boolean done(long @Nullable [] made) {
-                giveBackRoom();
-                long[] ids = Objects.requireNonNull(made);
-                if (holder != owner) owner.copyAll(holder, ids);
-                owner.name(ids);
-                return super.done(null);
-            }
-
-            @Override
-            public void failed(CallFailure failure) {
-                if (failure.obstacle() instanceof Obstacle.Misfit met) misfit = met;
-                super.failed(failure);
-            }
-
-            @Override
-            void deliver(long @Nullable [] none, @Nullable DriftwoodException failure) {
-                try {
-                    if (roots == null) ended(failure);
-                    else confirm(roots, failure, this::ended);
-                } catch (Throwable unforeseen) {
-                    settle(outcome, null, unforeseen);
-                }
-                // Last, since only the application's listener waits for this, and that may block.
-                super.deliver(none, failure);
-            }
-
-            void ended(@Nullable Throwable failure) {
-                committed(changes, result, thrown, failure);
-            }
-        }
-
-        private void committed(
-                ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
-            Expectations expected = tx.expectations;
-            if (failure instanceof ConflictException && expected != null && expected.withdraw()) {
-                // X14. Only a conflict over something else is worth another attempt.
-                then(expected.probeAll(), (none, mismatch) -> {
-                    if (mismatch == null) settle(outcome, null, failure);
-                    else bodyEnded(null, mismatch);
-                });
-            } else if (thrown == null
-                    && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
-                // A guard on an object of the wrong type would hide that mistake.
-                if (expected != null) expected.withdraw();
-                // X8. One shard can refuse a write before another has found the stale reading that led to it.
-                if (misfit == null || tx.readings.validation().reads().isEmpty()) bodyEnded(null, failure);
-                else proveMisfit(changes, misfit.object(), failure);
-            } else if (failure instanceof OutOfBoundsException refusal) {
-                proveOutOfBounds(changes, refusal.bounds());
-            } else if (failure == null && changes.onlyReads()) {
-                settleReadings(value, thrown);
-            } else if (failure instanceof LeaseEndedException && tx.canLeaseAgain()) {
-                leases.releaseAll();
-                settle(outcome, null, new ConflictException(String.valueOf(failure.getMessage())));
-            } else if (!(failure instanceof OutcomeUnknownException unknown)) {
-                seeksRoom = maySeekRoom(failure);
-                settle(outcome, value, failure != null ? failure : thrown);
-            } else if (changes.onlyReads()) {
-                settle(
-                        outcome,
-                        null,
-                        new RefusedException("the transaction's deadline passed before its reads had been validated"));
-            } else {
-                ResultHandles ofLate = new ResultHandles(scope);
-                ofLate.becomeLate();
-                handles = ofLate;
-                CompletableFuture<T> late = new CompletableFuture<>();
-                Steps.after(
-                        unknown.outcome(),
-                        unforeseen -> settle(late, null, unforeseen),
-                        (none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
-                outcome.completeExceptionally(
-                        new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late, ofLate::handOver));
-            }
-        }
-
-        /** X8. The object may have had the field both when the attempt read, and when its readings are validated. */
-        private void proveMisfit(ChangeSet changes, long object, Throwable refusal) {
-            List<Access> edits = changes.writes().stream()
-                    .filter(write -> write.isOnFields() && write.object() == object)
-                    .toList();
-            PathRead read =
-                    new PathRead(owner, owner.copy(holder, object), PathRead.ITSELF, ReadPath.NONE, deadlineNs());
-            read.start();
-            then(read, (view, failure) -> {
-                if (failure != null) {
-                    settle(outcome, null, failure);
-                } else if (view.isImmutable() || view.type() == ObjectLayout.CHANNEL) {
-                    bodyEnded(null, refusal);
-                } else if (Images.isMisfit(edits, view.image())) {
-                    tx.readings.addUnproven(List.of(view.expectation()));
-                    bodyEnded(null, refusal);
-                } else {
-                    settle(outcome, null, new ConflictException("an object had lost a field for a while"));
-                }
-            });
-        }
-
-        /** X10. The vessel may be full only because of a commit that has also changed what this attempt read. */
-        private void proveOutOfBounds(ChangeSet changes, Obstacle.Bounds bounds) {
-            Access.Add add = Adds.refused(changes.writes(), bounds);
-            if (add == null) {
-                settle(outcome, null, new DriftwoodException("a shard refused an add that was never made"));
-                return;
-            }
-            tx.readings.guards.add(Adds.stillRefused(add, bounds.value()));
-            bodyEnded(null, Adds.refusal(add, bounds.value()));
-        }
-
-        /** It is too late for another attempt. */
-        private @Nullable Throwable asRefusal(@Nullable Throwable failure) {
-            // X10. Nor is there time to prove this, so the caller learns only that nothing has happened.
-            if (failure instanceof OutOfBoundsException)
-                return new RefusedException("the transaction ran out of time: " + failure.getMessage());
-            boolean isLostRace = failure instanceof ConflictException
-                    || (failure instanceof LeaseEndedException && tx.canLeaseAgain());
-            return failure != null && retries && isLostRace
-                    ? new RefusedException("the transaction ran out of time: " + failure.getMessage())
-                    : failure;
-        }
-
-        private @Nullable Throwable unwrap(@Nullable Throwable failure) {
-            return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        }
-
-        private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
-            // What goes wrong while a commit is being reported does not undo it.
-            if (hasSucceeded) return;
-            try {
-                // After a conflict the claim stands, and so keeps its place.
-                if (!(failure instanceof ConflictException)) withdrawClaim();
-                else tx.lost();
-                if (!retries) leases.releaseAll();
-                if (failure != null) owner.fail();
-                // An attempt holds all that it has read, which should not wait for the JVM's collector without need.
-                else if (!ResultHandles.mayBeIn(value)) scope.adopt(owner);
-                else if (handles == null) scope.adoptResult(owner);
-                else handles.add(owner);
-                if (failure == null) tx.committed();
-            } finally {
-                if (failure == null) future.complete(value);
-                else future.completeExceptionally(failure);
-                hasSucceeded = failure == null;
-            }
+        /** The releases are on their way before the caller can ask for another message. */
+        private void finish(@Nullable T value, @Nullable Throwable failure) {
+            leases.releaseAll();
+            if (failure == null) last.complete(value);
+            else last.completeExceptionally(failure);
         }
     }
 }

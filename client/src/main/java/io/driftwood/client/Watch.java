@@ -118,7 +118,7 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
         HandleOwner owner = HandleOwner.scoped(program.engine());
         try {
             return new Scope(owner, timeoutNs).transact(tx -> {
-                tx.forbidChanges();
+                tx.work.forbidChanges();
                 return new Reading<>(query.apply(tx), tx, owner);
             });
         } catch (RuntimeException | Error e) {

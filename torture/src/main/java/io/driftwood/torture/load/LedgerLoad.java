@@ -147,7 +147,7 @@ final class LedgerLoad {
         List<Ref> pair = bank.someAccounts(2);
         long amount = RecordingSession.random().nextLong(1, 1_000);
         boolean sends = RecordingSession.random().nextInt(3) == 0;
-        Attempt.commit(session, scope, "transfer", Bank.class, attempt -> {
+        RecordedAttempt.commit(session, scope, "transfer", Bank.class, attempt -> {
             List<View> accounts = attempt.read(pair);
             View from = accounts.getFirst();
             View to = accounts.getLast();
@@ -162,7 +162,7 @@ final class LedgerLoad {
     private void moveHold(Scope scope, Bank bank) {
         int field = RecordingSession.random().nextInt(HOLDS);
         List<Ref> pair = bank.someAccounts(2);
-        Attempt.commit(session, scope, "move-hold", Bank.class, attempt -> {
+        RecordedAttempt.commit(session, scope, "move-hold", Bank.class, attempt -> {
             View hold = attempt.read(bank.holds().get(field));
             Ref owner = Objects.requireNonNull(hold.getRef(OWNER));
             Ref next = owner.equals(pair.getFirst()) ? pair.getLast() : pair.getFirst();
@@ -183,7 +183,7 @@ final class LedgerLoad {
     /** The shell game: until the decision, a plan's only reference is in a request, or in what an abort would put back. */
     private void exchangePlans(Scope scope, Bank bank) {
         List<Ref> pair = bank.someAccounts(2);
-        Attempt.commit(session, scope, "exchange-plans", Bank.class, attempt -> {
+        RecordedAttempt.commit(session, scope, "exchange-plans", Bank.class, attempt -> {
             List<View> accounts = attempt.read(pair);
             for (int i = 0; i < 2; i++) {
                 View other = accounts.get(1 - i);
@@ -198,7 +198,7 @@ final class LedgerLoad {
     /** The commit in one write, whose maker reads the plan at once, when it is least likely to have been delivered. */
     private void replan(Scope scope, Ref account) {
         long number = Plans.freshNumber();
-        Ref plan = Attempt.commit(session, scope, "replan", Ref.class, attempt -> {
+        Ref plan = RecordedAttempt.commit(session, scope, "replan", Ref.class, attempt -> {
             attempt.tx.setLong(attempt.write(attempt.read(account)), PLAN_NUMBER, number);
             Ref made = plans.create(attempt.tx, number);
             attempt.tx.setRef(account, PLAN, made);
@@ -213,7 +213,7 @@ final class LedgerLoad {
         List<Ref> pair = bank.someAccounts(2);
         FixtureManager.inParallel(
                 List.of(pair, pair.reversed()),
-                accounts -> Attempt.commit(
+                accounts -> RecordedAttempt.commit(
                         session,
                         scope,
                         "write-one",
@@ -222,7 +222,7 @@ final class LedgerLoad {
     }
 
     private Bank survey(Scope scope, Bank bank) {
-        Attempt.observe(session, scope, "survey", ACCOUNTS * OPENING_BALANCE, attempt -> {
+        RecordedAttempt.observe(session, scope, "survey", ACCOUNTS * OPENING_BALANCE, attempt -> {
             List<View> all = attempt.read(bank.objects());
             long sum = 0;
             for (View account : all.subList(0, ACCOUNTS)) {
@@ -243,14 +243,14 @@ final class LedgerLoad {
                         () -> scope.read(account, Plans.withAnyHint(ReadPath.edge(PLAN, Plans.anyPath()))),
                         read -> Plans.check(read.follow(PLAN), read.getLong(PLAN_NUMBER)))
                 .orElseThrow();
-        Footprint seen = Footprint.ofRead(account.toString(), view.getLong(Attempt.VERSION));
+        Footprint seen = Footprint.ofRead(account.toString(), view.getLong(RecordedAttempt.VERSION));
         session.begin(LoadNames.LEDGER, "read", seen.format()).since(startUs).done(0);
         return view;
     }
 
     /** A plain write, which must wait for the locks of transactions, and must not be undone by their aborts. */
     private void compareAndSet(Scope scope, Ref account) {
-        long seen = readPlan(scope, account).getLong(Attempt.VERSION);
+        long seen = readPlan(scope, account).getLong(RecordedAttempt.VERSION);
         long version = RecordingSession.freshValue();
         Entry line = session.begin(
                         LoadNames.LEDGER,
@@ -261,7 +261,7 @@ final class LedgerLoad {
         try {
             long found = session.number(
                     session.begin(LoadNames.TRANSACTION, "cas", account.toString()),
-                    () -> scope.compareAndExchangeLong(account, Attempt.VERSION, seen, version));
+                    () -> scope.compareAndExchangeLong(account, RecordedAttempt.VERSION, seen, version));
             line.end(found == seen ? CallOutcome.DONE : CallOutcome.REFUSED, 0);
         } catch (RecordingSession.Failed failed) {
             line.end(failed.outcome, 0);
@@ -281,7 +281,7 @@ final class LedgerLoad {
             case 2 -> session.reject(call, () -> scope.setBytes(part, 0, new byte[1]));
             case 3 -> session.reject(call, () -> scope.grow(part, 9, 9, 9));
             default ->
-                Attempt.reject(session, scope, call, attempt -> {
+                RecordedAttempt.reject(session, scope, call, attempt -> {
                     attempt.write(attempt.read(account));
                     attempt.tx.setLong(part, 0, 1);
                 });

@@ -56,7 +56,7 @@ final class WatchLoad<T extends @Nullable Object> {
         long startUs = session.recorder().clock().nowUs();
         try {
             latest = footprint.apply(watch.next(QUIET));
-            Attempt.saw(session, latest, startUs);
+            RecordedAttempt.saw(session, latest, startUs);
             session.begin(LoadNames.FOLLOW, "next", name).since(startUs).done(0);
         } catch (TimeoutException quiet) {
             session.number(

@@ -135,7 +135,7 @@ final class YardLoad {
 
     /** To the back, or up to so far from it. A tag is changed in place, or replaced. */
     private void move(Scope scope, ToIntFunction<TypedTransaction> choose, long earlierUs) {
-        Attempt.commit(session, schema.in(scope), LoadNames.YARD, "move", (tx, attempt) -> {
+        RecordedAttempt.commit(session, schema.in(scope), LoadNames.YARD, "move", (tx, attempt) -> {
             int id = choose.applyAsInt(tx);
             Tag tag = tags.get(tx, id);
             Crate old = tag == null ? null : yard.get(tx, new Position(tag.arrivalUs, id));
@@ -195,7 +195,7 @@ final class YardLoad {
                         answer -> answer.crates.size())
                 .orElseThrow()
                 .crates;
-        Attempt.saw(session, seen(found), startUs);
+        RecordedAttempt.saw(session, seen(found), startUs);
         return found;
     }
 

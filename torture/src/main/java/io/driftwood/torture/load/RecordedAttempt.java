@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One run of a transaction's body, which is a line of the ledger's record. It puts a version that is never repeated in
  * each object that it writes, having read the one before. So the record shows the order of every object's writes.
  */
-final class Attempt {
+final class RecordedAttempt {
     /** The long field of each of the ledger's objects that holds its version. */
     static final int VERSION = 0;
 
@@ -37,12 +37,13 @@ final class Attempt {
     private final Set<String> writes = new HashSet<>();
     private String channel = "";
 
-    private Attempt(Transaction tx) {
+    private RecordedAttempt(Transaction tx) {
         this.tx = tx;
     }
 
     /** Runs a transaction that writes. */
-    static <T> T commit(RecordingSession session, Scope scope, String op, Class<T> type, Function<Attempt, T> body) {
+    static <T> T commit(
+            RecordingSession session, Scope scope, String op, Class<T> type, Function<RecordedAttempt, T> body) {
         Entry call = session.begin(LoadNames.TRANSACTION, op, "");
         return commit(session, call, type, series -> scope.transact(tx -> series.run(tx, body)));
     }
@@ -53,11 +54,11 @@ final class Attempt {
             TypedScope scope,
             String load,
             String op,
-            BiConsumer<TypedTransaction, Attempt> body) {
+            BiConsumer<TypedTransaction, RecordedAttempt> body) {
         commit(
                 session,
                 session.begin(load, op, ""),
-                Attempt.class,
+                RecordedAttempt.class,
                 series -> scope.transact(tx -> series.run(tx.raw(), attempt -> {
                     body.accept(tx, attempt);
                     return attempt;
@@ -78,7 +79,7 @@ final class Attempt {
     }
 
     /** Runs one that also writes to an immutable object, and so must change nothing. */
-    static void reject(RecordingSession session, Scope scope, Entry call, Consumer<Attempt> body) {
+    static void reject(RecordingSession session, Scope scope, Entry call, Consumer<RecordedAttempt> body) {
         Series series = new Series(session);
         try {
             session.reject(
@@ -95,11 +96,12 @@ final class Attempt {
     }
 
     /** Runs one that only reads. Its line has the body's result beside what that must be. */
-    static void observe(RecordingSession session, Scope scope, String op, long expect, Function<Attempt, Long> body) {
+    static void observe(
+            RecordingSession session, Scope scope, String op, long expect, Function<RecordedAttempt, Long> body) {
         record Seen(Footprint footprint, long result) {}
         long startUs = session.recorder().clock().nowUs();
         Function<Transaction, Seen> observing = tx -> {
-            Attempt attempt = new Attempt(tx);
+            RecordedAttempt attempt = new RecordedAttempt(tx);
             long result = body.apply(attempt);
             return new Seen(attempt.footprint(), result);
         };
@@ -166,9 +168,9 @@ final class Attempt {
             this.session = session;
         }
 
-        <T> T run(Transaction tx, Function<Attempt, T> body) {
+        <T> T run(Transaction tx, Function<RecordedAttempt, T> body) {
             end(CallOutcome.REFUSED);
-            Attempt attempt = new Attempt(tx);
+            RecordedAttempt attempt = new RecordedAttempt(tx);
             T result = body.apply(attempt);
             committing = session.begin(
                             LoadNames.LEDGER, "write", attempt.footprint().format())
