@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, ForkJoinPool.ManagedBlocker {
     private static final long FOR_EVER = Long.MAX_VALUE;
     /** It does not count on being woken, since whoever was to do that may have run out of memory. */
-    private static final long LOOK_EVERY_NS = 500_000_000;
+    static final long LOOK_EVERY_NS = 500_000_000;
 
     private final Thread thread = Thread.currentThread();
 
@@ -22,6 +22,11 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     private final Consumer<Waiter<?>> answered;
     private final CompletableFuture<T> future;
     Consumer<CompletableFuture<?>> lookAfter = call -> {};
+
+    /** Null if it is to have a timer of its own from the start. */
+    @Nullable
+    Sleepers sleepers;
+
     private Runnable onInterrupt = () -> {};
     private long patienceNs = FOR_EVER;
     private @Nullable Throwable failure;
@@ -105,18 +110,24 @@ public final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boole
     public boolean block() {
         boolean interrupted = false;
         long beganNs = System.nanoTime();
+        Sleepers.Bed bed = sleepers == null ? null : sleepers.enter();
         try {
-            while (!woken) {
-                long waitedNs = System.nanoTime() - beganNs;
-                if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) break;
-                LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS, patienceNs - waitedNs));
+            while (!woken && ((bed != null && bed.sleep()) || sleepAlone(System.nanoTime() - beganNs))) {
                 if (!Thread.interrupted() || interrupted) continue;
                 interrupted = true;
                 onInterrupt.run();
             }
         } finally {
+            if (bed != null) bed.leave();
             if (interrupted) thread.interrupt();
         }
+        return true;
+    }
+
+    /** False if the wait is over. */
+    private boolean sleepAlone(long waitedNs) {
+        if (waitedNs >= patienceNs || (waitedNs >= LOOK_EVERY_NS && findsItDone())) return false;
+        LockSupport.parkNanos(this, Math.min(LOOK_EVERY_NS - waitedNs % LOOK_EVERY_NS, patienceNs - waitedNs));
         return true;
     }
 

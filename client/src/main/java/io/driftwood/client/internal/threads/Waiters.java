@@ -21,6 +21,9 @@ public final class Waiters {
     /** The first of a long turn's answers need not wait for its end. */
     private static final int MAX_TREE = 15;
 
+    /** Among fewer, the timer would change hands at nearly every call. */
+    private static final int MIN_SHARING_A_TIMER = 8;
+
     private static final long RESCUE_NS = 10_000_000;
 
     /** A thread that was answered so lately is probably making one call after another. */
@@ -31,6 +34,7 @@ public final class Waiters {
     private final boolean spins;
     private final Consumer<Waiter<?>> answered = this::answered;
     private final AtomicInteger blocked = new AtomicInteger();
+    private final Sleepers sleepers = new Sleepers(Waiter.LOOK_EVERY_NS);
 
     /** For the thread that finds no other blocked. */
     private final Spinner spinner = new Spinner();
@@ -63,9 +67,10 @@ public final class Waiters {
         waiter.lookAfter = lookAfter;
         var unused = future.handle(waiter);
         if (waiter.isReleasable()) return waiter.await();
-        boolean isAlone = blocked.getAndIncrement() == 0;
+        int others = blocked.getAndIncrement();
+        if (waiter.isVirtual && others >= MIN_SHARING_A_TIMER) waiter.sleepers = sleepers;
         try {
-            if (isAlone && spins) spinner.spinUntil(waiter::isReleasable);
+            if (others == 0 && spins) spinner.spinUntil(waiter::isReleasable);
             return waiter.await();
         } finally {
             blocked.decrementAndGet();

@@ -1,0 +1,50 @@
+package io.driftwood.client.internal.threads;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SleepersTest {
+    private final Sleepers sleepers = new Sleepers(200_000_000);
+    private final AtomicInteger roused = new AtomicInteger();
+    private final List<Thread> threads = new ArrayList<>();
+
+    private void startSleepers(int count) throws InterruptedException {
+        CountDownLatch inBed = new CountDownLatch(count);
+        for (int i = 0; i < count; i++) {
+            Thread thread = new Thread(() -> {
+                Sleepers.Bed bed = sleepers.enter();
+                inBed.countDown();
+                while (bed.sleep()) Thread.onSpinWait();
+                bed.leave();
+                roused.incrementAndGet();
+            });
+            thread.setDaemon(true);
+            thread.start();
+            threads.add(thread);
+        }
+        inBed.await();
+    }
+
+    @Test
+    void thoseThatNobodyWakesAreRousedThoughTheLookoutAndOthersHaveLeft() throws InterruptedException {
+        for (int round = 1; round <= 2; round++) {
+            Sleepers.Bed lookout = sleepers.enter();
+            startSleepers(3);
+            Sleepers.Bed between = sleepers.enter();
+            startSleepers(3);
+            Sleepers.Bed newest = sleepers.enter();
+            between.leave();
+            lookout.leave();
+            newest.leave();
+            for (Thread thread : threads) thread.join();
+            assertEquals(6 * round, roused.get());
+        }
+    }
+}
