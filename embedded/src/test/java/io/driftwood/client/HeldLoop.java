@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds up a client's loop, as a pause of its process would. No callback can do that, since the loop would go on without it. */
 public final class HeldLoop {
@@ -41,7 +42,7 @@ public final class HeldLoop {
     public static CompletableFuture<Void> callWhoseCompletionThrows(Driftwood heap, Error error) {
         CallFuture<Void> call = new CallFuture<>() {
             @Override
-            public boolean complete(Void nothing) {
+            public boolean complete(@Nullable Void nothing) {
                 throw error;
             }
         };
